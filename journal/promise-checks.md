@@ -3,6 +3,41 @@
 [docs/promises.md](../docs/promises.md) has the method and the latest results. These are the earlier runs, the newest first. Each section is true of the commits
 that it names, and so is what it calls open.
 
+## When sites began to wait by default
+
+These passes came before [the two that the manual reports](../docs/promises.md#results). Every site waited. The machine was overloaded, so the time limits were
+tripled on `234c5a01`, where a round also had 240 s to catch up (but for the short pass), and doubled for the seeds, which were cut to 7 minutes.
+
+| Commit | Pass | Pressure | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|
+| `234c5a01` | `single` | 80% | 35,026 | 37 | 0 | 12, 22 |
+| `234c5a01` | `cluster` | 77% | 84,958 | 40 | 0 | 1, 8, 12, 43, 49, 54 |
+| `234c5a01` | `single`, with no fault and a planned promotion | 84% | 6,675 | 0 | 0 | 56 |
+| `06a097c3` | `cluster`, seed 4880 | 59% | 40,056 | 60 | 0 | 1, 12, 22, 23, 43, 54 |
+| `06a097c3` | `cluster`, seed 35979 | 57% | 42,998 | 51 | 0 | 1, 20, 23, 36, 54 |
+
+| Broken | By |
+|---|---|
+| 1, 54 | No row: [`verify` doubted the heads' definitions](bugs/verify-doubted-a-head-that-was-made-anew.md). Fixed. The seeds had the same message, and were not run again |
+| 49 | [A table that had opened above the wait](bugs/status-missed-a-table-that-opened-above-a-wait.md). Fixed |
+| 56 | [A refusal for a table that was on its way](bugs/a-planned-promotion-refused-for-a-table-on-its-way.md). Fixed |
+| 8 | The check. Its source fell silent while its own table was closed, and the site waited, as 39 demands. It now opens that table first; the limit is the same |
+| 12, 22, 23, 43 | As in the manual, and [a node that started on a full disk](bugs/run-exits-if-it-starts-on-a-full-disk.md). In seed 4880 a site lost power and was then cut off; its head refused for 12 s after the partition, until the nodes' old connections had failed |
+
+**The three cases that were never explained.** Seed 4880 caught up 71 s after its six old disks. No spare head denied a table, other than with an empty or old disk.
+Seed 35979 missed the 120 s of 20, 23 and 36 after its batch again, but was calm after 155 s with no remedy. Capture, with the physical decoder, was restarted amid the batch, scanned
+about 180 MB of WAL seven times, and sent no resync's rows for two minutes. So neither stood still; the earlier records are gone, and their cause stays unproved.
+
+**What waiting had made lenient in the check,** and is judged now:
+
+- It accepted whatever a planned promotion asked for. It now allows only excluded tables and a materialized view's rows, which found the breach of 56.
+- It always gave `--at-last-whole`. It now gives a choice only when the command has shown it, and a site that waits has to offer that one.
+- It skipped a pause that ended with 1, as one does at a site that waits, and did not ask whether such a site had reached the pause.
+- It never asked whether tables stay readable during a wait, nor for large objects, unlogged rows or the closed source.
+- It accepted `plain-role` for superusers too, and excused 55000 on the source for a minute after that was open again.
+
+Two rules follow the documents and allow more: `--source-lost` has to exit with 1 exactly if it withholds grants, and with a source before 18 a sequence that the report names may refuse `nextval`.
+
 ## On one machine, before the first release
 
 [The check](../it/promise-check) ran with its default load and limits, against [this numbered list](../it/promise-check/promises.md). *Pressure* is the share of

@@ -18,7 +18,8 @@ TESTED = {
     64: "with TLS, only certificates are served", 65: "no password shows", 67: "another release's data is never misread",
     68: "nothing is applied above the gate", 69: "a gap in a queue is never skipped", 70: "old row versions are removed", 71: "resyncs are independent",
     73: "commands ask first, and remove only their own", 74: "a promoted sequence gives no value twice",
-    75: "a promotion widens no right", 76: "the source can shut down",
+    75: "a promotion widens no right", 76: "the source can shut down", 77: "row security and column grants are not bypassed",
+    78: "what is inexact is refused", 79: "an upgrade copies no table again",
 }
 
 
