@@ -8,7 +8,7 @@ Tidemark's own terms, and [docs/performance.md](../docs/performance.md) has the 
 "The bank" is the test workload, a ledger of accounts and transfers. "The bank's load" is 25,000 transactions (120,000 rows) a second.
 "The generator" is a synthetic source that stands in for PostgreSQL. "Rule 6" and the like are the numbered rules in ARCHITECTURE.md.
 
-[bugs/](bugs/README.md) has one entry for each bug, fixed or open.
+[bugs/](bugs/README.md) has one entry for each bug, fixed or open. [status.md](status.md) says which goals are met, and what is left.
 
 ## The basic design
 Start here.

@@ -26,6 +26,9 @@ fsync on, seeds 305229441, 925087076 and 1294532305. **No run had a wrong read,*
 
 **With Tidemark attached, the source itself falls seconds behind.** The replica shares its disk and its cores, of which about 27 were busy. The cause is not known. In the last run below, active tellers were running or runnable in 941 samples, waiting for the WAL in 370, for a buffer in 160 and for a row or advisory lock in 145; table locks were not among the first eight.
 
+Three shorter runs at `8d57c05e`, with the source on loopback and `--phases lag --warm-up 8 --seconds 20`, on a quiet host, had no wrong read either, of 13,694. The p99 was
+15.1, 15.4 and 13.4 s, beside a standby's 11, 11 and 13 ms. The p99 of the source's own commit was 557, 549 and 717 ms, beside 12 to 15.
+
 Single runs, shorter:
 
 | | |

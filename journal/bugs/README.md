@@ -648,7 +648,6 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |
 | Status | [A planned promotion refused for a table that was on its way](a-planned-promotion-refused-for-a-table-on-its-way.md) |
-| Status | [`verify` doubted a head that had been made anew](verify-doubted-a-head-that-was-made-anew.md) |
 | Status | [A promoted index called the replica's function, and not the source's](promoted-index-followed-a-renamed-function.md) |
 | Status | [A promotion changed some details of the schema without saying so](promotion-changed-details-without-saying-so.md) |
 | Status | [A promotion dropped lesser options without a word](promotion-dropped-lesser-options-silently.md) |
@@ -698,6 +697,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [The stop of the source added to a partition's list of triggers](stop-added-to-a-partitions-list-of-triggers.md) |
 | Status | [The stop of the source adds to the list of triggers of a partition without an index](stop-adds-a-trigger-to-a-partition-without-an-index.md) |
 | Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
+| Status | [`verify` doubted a head that had been made anew](verify-doubted-a-head-that-was-made-anew.md) |
 | Status | [`verify` fixed no snapshot on the shards behind a head](verify-fixed-no-snapshot-on-the-shards.md) |
 | Status | [While no gate answered, the status could miss a table that refused](status-without-a-gate-misses-a-table-that-refuses.md) |
 

@@ -38,7 +38,12 @@ class QuarantineTest {
           .mapToObj(i -> "c" + i + " int8 DEFAULT 1")
           .collect(Collectors.joining(", "));
 
-  private static final String RETRYABLE = "40001|40P01";
+  /**
+   * A reader's session is ended (57P01, or 08006 at the client) when a column's type is replaced.
+   */
+  private static final String ENDED = "57P01|08006";
+
+  private static final String RETRYABLE = "40001|40P01|" + ENDED;
 
   private static final String SCHEMA =
       """
@@ -344,16 +349,25 @@ class QuarantineTest {
     private void assertClosed(String error, String... tables) {
       replication.catchUp();
       for (String table : tables) {
-        assertThat(refusal(replication.replica(), "SELECT FROM " + table))
-            .as(table)
-            .isEqualTo("40001");
+        assertThat(firstRefusal("SELECT FROM " + table)).as(table).isEqualTo("40001");
       }
-      assertThat(refusal(replication.replica(), "TABLE witness")).isEmpty();
+      assertThat(firstRefusal("TABLE witness")).isEmpty();
       String reason =
           "SELECT reason FROM tidemark.closed_tables WHERE name = 'public.%s'"
               .formatted(tables[0].split(" ", -1)[0]);
       eventually(
           () -> assertThat(replication.replica().rows(reason)).anyMatch(r -> r.contains(error)));
+    }
+
+    /** The SQLSTATE of the first try whose session is not ended; empty if the query is answered. */
+    private String firstRefusal(String query) {
+      AtomicReference<String> state = new AtomicReference<>();
+      eventually(
+          () -> {
+            state.set(refusal(replication.replica(), query));
+            assertThat(state.get()).doesNotMatch(ENDED);
+          });
+      return state.get();
     }
 
     private void awaitLogged(String... words) {
