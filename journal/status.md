@@ -54,7 +54,7 @@ manual, only the README's known issues, the changelog, and the pages that the fi
 ## What was run
 | What | On | Result |
 |---|---|---|
-| `.ci/run`, on an overloaded machine | `8d57c05e` | **Failed** in two cases of `QuarantineTest`, whose readers did not expect their sessions to be ended. All other tests and the linters passed. That test was then changed and run alone; the product's code is the same. **The whole was not run again** |
+| `.ci/run`, on an overloaded machine | `8d57c05e` | **Failed** in 3 of 1,295 integration tests. Two are `QuarantineTest`'s, whose readers did not expect their sessions to be ended; in `StoppedSourceTest` an `accept` did not reach the command. Those were mended and run alone, with no change to the product. **The whole was not run again** |
 | The cases of the open bugs | `6c102fe0` | 81 of 82 as expected. `run_starts_on_a_full_disk` lacked `--accept fsync-off`, got it, and was run alone |
 | [The promise check](../docs/promises.md) | `8d57c05e` | No wrong read and no loss. It still exits with 1, for the known issues behind promises 12, 22 and 43 |
 

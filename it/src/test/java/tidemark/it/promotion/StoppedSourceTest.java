@@ -25,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -454,13 +455,14 @@ class StoppedSourceTest {
       Database source = replication.source();
       source.execute(LOGIN_AUDIT);
       List<String> access = source.rows(ACCESS);
-      replication.cluster().set("accept", "[\"without:event trigger audit\"]");
+      String withoutTheTrigger = "--accept=without:event trigger audit";
 
-      holdAfterTheStop(replication, ChildProcess::stop);
+      holdAfterTheStop(replication, ChildProcess::stop, withoutTheTrigger);
       assertThat(refusal(source, WRITE)).isEmpty();
       assertThat(source.rows(ACCESS)).isEqualTo(access);
 
-      assertThat(promoteLeavingTheSource(replication.cluster()).sourceLost()).isFalse();
+      assertThat(promoteLeavingTheSource(replication.cluster(), withoutTheTrigger).sourceLost())
+          .isFalse();
       replication.run().kill();
       finish(replication.cluster().command("destroy", "--yes"), 0);
     }
@@ -571,14 +573,20 @@ class StoppedSourceTest {
 
   /** Meanwhile the command cannot get any further, since a session that it has to end is frozen. */
   private static ChildProcess holdAfterTheStop(
-      Replication replication, Consumer<ChildProcess> meanwhile) throws Exception {
+      Replication replication, Consumer<ChildProcess> meanwhile, String... options)
+      throws Exception {
     Database source = replication.source();
     try (OpenTransaction client = OpenTransaction.on(source, "SET application_name = frozen")) {
       String pid =
           source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'frozen'");
       new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor();
       try {
-        ChildProcess command = replication.cluster().command("promote", "--yes");
+        ChildProcess command =
+            replication
+                .cluster()
+                .command(
+                    Stream.concat(Stream.of("promote", "--yes"), Stream.of(options))
+                        .toArray(String[]::new));
         eventually(() -> assertThat(isClosed(source)).isTrue());
         meanwhile.accept(command);
         return command;
