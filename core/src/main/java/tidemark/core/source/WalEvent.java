@@ -91,11 +91,31 @@ public sealed interface WalEvent {
     }
   }
 
-  record Commit(int xid, TimedLsn commit) implements WalEvent {}
+  /**
+   * Whether the commits since the previous {@link Commit} or {@link Keepalive}, up to and including
+   * this one, wrote to a system catalog of the replicated database.
+   */
+  enum CatalogWrites {
+    /** A walsender does not say. */
+    UNKNOWN,
+    NONE,
+    /** This very commit did, and no other. It is sent even if it has no changes. */
+    SOME
+  }
+
+  record Commit(int xid, TimedLsn commit, CatalogWrites catalogWrites) implements WalEvent {
+    public Commit(int xid, TimedLsn commit) {
+      this(xid, commit, CatalogWrites.UNKNOWN);
+    }
+  }
 
   /** The rollback of a savepoint, or with savepoint 0 of the whole transaction. */
   record Abort(Context context) implements WalEvent {}
 
   /** Every transaction that commits at or below {@code lsn} has been sent. */
-  record Keepalive(Lsn lsn) implements WalEvent {}
+  record Keepalive(Lsn lsn, CatalogWrites catalogWrites) implements WalEvent {
+    public Keepalive(Lsn lsn) {
+      this(lsn, CatalogWrites.UNKNOWN);
+    }
+  }
 }

@@ -69,7 +69,8 @@ public final class MonotonicCommitClock {
       latestUnadjusted = unadjusted ? latest : latestUnadjusted;
     }
     after = commit.lsn();
-    return new WalEvent.Commit(event.xid(), new TimedLsn(after, counted.micros()));
+    return new WalEvent.Commit(
+        event.xid(), new TimedLsn(after, counted.micros()), event.catalogWrites());
   }
 
   /** Whether this commit can have got that time, whichever commits came before it. */
