@@ -247,8 +247,8 @@ BEGIN
   SELECT 'NO INHERIT ' || inhparent::regclass FROM pg_inherits WHERE inhrelid = storage
   UNION ALL SELECT 'DROP CONSTRAINT _tm_restore' FROM pg_constraint WHERE conrelid = storage AND conname = '_tm_restore'
   UNION ALL SELECT format('DROP COLUMN %I', attname) FROM pg_attribute WHERE attrelid = storage AND attname ~ '^_tm_'
-  UNION ALL VALUES ('RESET (fillfactor, vacuum_truncate)'), (format('SET SCHEMA %I', schema)),
-    (format('RENAME TO %I', called))
+  UNION ALL VALUES ('RESET (fillfactor, vacuum_truncate, autovacuum_analyze_threshold)'),
+    (format('SET SCHEMA %I', schema)), (format('RENAME TO %I', called))
   LOOP
     EXECUTE format('ALTER TABLE %s %s', storage, change);
   END LOOP;

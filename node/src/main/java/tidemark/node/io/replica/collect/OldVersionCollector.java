@@ -4,6 +4,7 @@ import com.google.common.collect.SetMultimap;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import tidemark.core.collect.AnalyzeSchedule;
+import tidemark.core.collect.UndoSchedule;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.schema.Catalog;
@@ -49,8 +52,6 @@ public final class OldVersionCollector {
 
   private static final int PASSES_HELD_BACK = 30;
 
-  private static final long ANALYZE_AFTER_WRITES = 1000;
-
   private static final String FIRST_ROW = "(0,0)";
   private static final String ANY_VERSION = "true";
 
@@ -67,11 +68,21 @@ public final class OldVersionCollector {
   private final Compaction compaction;
   private final OldSnapshotWatch snapshotWatch = new OldSnapshotWatch();
 
+  private final UndoSchedule undoSchedule = new UndoSchedule();
+  private final AnalyzeSchedule analyzeSchedule = new AnalyzeSchedule();
+
+  /**
+   * Keeps {@code ANALYZE} of a parent from doing its children too, as it would since PostgreSQL 18.
+   */
+  private final String only;
+
+  /** For each table, its count of inserts when it was last collected. */
+  private final Map<String, Long> collectedAt = new HashMap<>();
+
   /** For each table that is known to be empty, its count of inserts at that time. */
   private final Map<String, Long> emptyAt = new HashMap<>();
 
   private final Set<String> unvacuumed = new HashSet<>();
-  private final Map<String, TableStatistics> analyzedAt = new HashMap<>();
   private final Deque<Lsn> recent = new ArrayDeque<>();
   private final Map<String, String> firstLive = new HashMap<>();
   private Map<String, TableStatistics> statistics = Map.of();
@@ -91,6 +102,7 @@ public final class OldVersionCollector {
     // It replaces tables' functions and never calls them. A backend would keep each that it
     // checked.
     session.execute("SET check_function_bodies = off");
+    only = session.number("SHOW server_version_num") >= 180000 ? "ONLY " : "";
     catalogVersions = new CatalogVersions(session);
     compaction = new Compaction(session, compactWithin);
   }
@@ -122,9 +134,7 @@ public final class OldVersionCollector {
       collect("inserted", versions, ANY_VERSION);
       collect("handover", bounds.handovers().min(consistent), ANY_VERSION);
       collect("fragment", bounds.handovers().min(consistent), ANY_VERSION);
-      for (Table table : catalogNumber.catalog().tables()) {
-        maintain(new TableLayout(table), versions, removable.getOrDefault(table.id(), ANY_VERSION));
-      }
+      maintain(catalogNumber.catalog(), versions, removable);
       // Use about half a core at most. But a long pass means that the collector is behind, and a
       // long pause would add to that.
       long worked = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started);
@@ -144,7 +154,7 @@ public final class OldVersionCollector {
           if (!statistics.containsKey(name) || statistics.get(name).oid() != then.oid()) {
             emptyAt.remove(name);
             firstLive.remove(name);
-            analyzedAt.remove(name);
+            collectedAt.remove(name);
           }
         });
   }
@@ -171,18 +181,44 @@ public final class OldVersionCollector {
     return conditions;
   }
 
-  private void maintain(TableLayout layout, Lsn bound, String removable)
+  private void maintain(Catalog catalog, Lsn bound, Map<Integer, String> removable)
       throws SQLException, InterruptedException {
-    // A barrier may have renamed or retired it a moment ago.
-    if (statistics.containsKey(layout.name("undo"))) {
-      collect(layout.name("undo"), bound, removable);
-      if (statistics.get(layout.name("undo")).seemsEmpty()) {
-        inflateRowEstimate(layout.undo()); // After an autovacuum.
+    Map<Integer, TableLayout> layouts = new HashMap<>();
+    for (Table table : catalog.tables()) {
+      TableLayout layout = new TableLayout(table);
+      // A barrier may have renamed or retired it a moment ago.
+      if (statistics.containsKey(layout.name("undo"))) {
+        layouts.put(table.id(), layout);
       }
-      analyze(layout);
+    }
+    for (int table : undoSchedule.choose(uncollected(layouts), layouts.size())) {
+      collect(layouts.get(table).name("undo"), bound, removable.getOrDefault(table, ANY_VERSION));
+    }
+    analyze(layouts);
+    for (TableLayout layout : layouts.values()) {
+      if (statistics.get(layout.name("undo")).seemsEmpty()) {
+        inflateRowEstimate(layout.undo()); // After somebody else's vacuum.
+      }
       setFillfactor(layout);
       compact(layout);
     }
+  }
+
+  /** Without counts, each may have grown by any amount. */
+  private List<UndoSchedule.Undo> uncollected(Map<Integer, TableLayout> layouts)
+      throws SQLException {
+    List<UndoSchedule.Undo> found = new ArrayList<>();
+    for (TableLayout layout : layouts.values()) {
+      String name = layout.name("undo");
+      if (needsCollecting(name)) {
+        TableStatistics now = statistics.get(name);
+        long added = Math.abs(now.inserts() - collectedAt.getOrDefault(name, 0L));
+        found.add(
+            new UndoSchedule.Undo(
+                layout.table().id(), now.rows(), countsInserts ? added : Long.MAX_VALUE));
+      }
+    }
+    return found;
   }
 
   /**
@@ -218,15 +254,25 @@ public final class OldVersionCollector {
     }
   }
 
-  private void collect(String name, Lsn bound, String removable) throws SQLException {
-    TableStatistics now = statistics.get(name);
+  /** Whether the table may have rows to delete, or has deleted ones that a vacuum can now free. */
+  private boolean needsCollecting(String name) throws SQLException {
+    if (!snapshotWatch.isUnchanged() && unvacuumed.contains(name)) {
+      return true;
+    }
     long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
-    boolean vacuumIsDue = !snapshotWatch.isUnchanged() && unvacuumed.remove(name);
-    String table = "tidemark_data." + name;
-    boolean stillEmpty = known == now.inserts() && (countsInserts || firstRow(table).isEmpty());
-    if ((stillEmpty || known < 0) && !vacuumIsDue) {
+    boolean stillEmpty =
+        known == statistics.get(name).inserts()
+            && (countsInserts || firstRow("tidemark_data." + name).isEmpty());
+    return known >= 0 && !stillEmpty;
+  }
+
+  private void collect(String name, Lsn bound, String removable) throws SQLException {
+    if (!needsCollecting(name)) {
       return;
     }
+    TableStatistics now = statistics.get(name);
+    String table = "tidemark_data." + name;
+    collectedAt.put(name, now.inserts());
     // While nothing can be removed the table grows at its end, and the rest need not be read again.
     String from = snapshotWatch.isUnchanged() ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
     String rest =
@@ -237,6 +283,7 @@ public final class OldVersionCollector {
     if (snapshotWatch.isUnchanged()) {
       unvacuumed.add(name);
     } else {
+      unvacuumed.remove(name);
       boolean isUndo = name.startsWith("undo_");
       boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES && !isUndo;
       tolerateLock(
@@ -291,16 +338,20 @@ public final class OldVersionCollector {
     }
   }
 
-  /**
-   * Autovacuum never analyzes an inheritance parent, and readers' plans depend on its statistics.
-   */
-  private void analyze(TableLayout layout) throws SQLException {
-    TableStatistics now = statistics.get(layout.name("current"));
-    TableStatistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
-    if (Math.abs(now.writes() - then.writes()) > ANALYZE_AFTER_WRITES + 2 * then.rows()) {
-      tolerateLock("ANALYZE (SKIP_LOCKED) " + layout.versions());
-      inflateRowEstimate(layout.undo());
-      analyzedAt.put(layout.name("current"), now);
+  /** Readers' plans depend on the statistics of the parent, and on those of the current rows. */
+  private void analyze(Map<Integer, TableLayout> layouts) throws SQLException {
+    List<AnalyzeSchedule.Candidate> candidates = new ArrayList<>();
+    layouts.forEach(
+        (table, layout) -> {
+          TableStatistics now = statistics.get(layout.name("current"));
+          candidates.add(
+              new AnalyzeSchedule.Candidate(table, now.plannedRows(), now.changedSinceAnalyze()));
+        });
+    long began = System.nanoTime();
+    for (int table : analyzeSchedule.choose(candidates, began)) {
+      TableLayout layout = layouts.get(table);
+      tolerateLock("ANALYZE (SKIP_LOCKED) " + only + layout.versions() + ", " + layout.current());
+      analyzeSchedule.analyzed(began, System.nanoTime());
     }
   }
 

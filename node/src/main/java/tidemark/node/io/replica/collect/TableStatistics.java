@@ -5,7 +5,11 @@ import java.util.HashMap;
 import java.util.Map;
 import tidemark.node.base.postgres.Session;
 
-/** What the server has counted of one table of the storage, a second or so ago. */
+/**
+ * What the server has counted of one table of the storage, a second or so ago.
+ *
+ * @param plannedRows how many rows the planner takes it to have had when it was last measured
+ */
 record TableStatistics(
     long oid,
     long inserts,
@@ -15,13 +19,16 @@ record TableStatistics(
     long bytes,
     int fillfactor,
     long scans,
-    boolean seemsEmpty) {
+    boolean seemsEmpty,
+    long plannedRows,
+    long changedSinceAnalyze) {
 
   private static final String ALL =
       """
       SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_deleted(oid),
              pg_stat_get_live_tuples(oid), relpages * 8192::int8, substring(reloptions::text FROM 'fillfactor=(\\d+)')::int,
-             pg_stat_get_numscans(oid), relpages > 1 AND reltuples < relpages, oid
+             pg_stat_get_numscans(oid), relpages > 1 AND reltuples < relpages, oid,
+             greatest(reltuples, 0)::int8, pg_stat_get_mod_since_analyze(oid)
       FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
       """;
 
@@ -41,11 +48,9 @@ record TableStatistics(
                     row.getLong(6),
                     row.getInt(7),
                     row.getLong(8),
-                    row.getBoolean(9))));
+                    row.getBoolean(9),
+                    row.getLong(11),
+                    row.getLong(12))));
     return all;
-  }
-
-  long writes() {
-    return inserts + updates + deletes;
   }
 }

@@ -55,6 +55,9 @@ public final class CopyRenewal implements Renewal {
     List<String> script = new ArrayList<>();
     for (Table table : tables) {
       TableLayout layout = new TableLayout(table);
+      if (session.hasRelation(layout.undo())) {
+        script.add(layout.leaveToCollector());
+      }
       if (session.hasRelation(layout.routines().writeType())) {
         script.add(layout.routines().functions(RetiredObjects.parkedIn(session, layout)));
       }

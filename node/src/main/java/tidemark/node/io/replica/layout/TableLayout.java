@@ -77,7 +77,20 @@ public record TableLayout(Table table) {
     return TrustedNames.inTypesOf(table.columns())
         + TrustedNames.inKeyOf(table)
         + new GeneratedColumnCheck(table).ofAll()
-        + Sql.template(TableLayout.class, "table.sql", values);
+        + Sql.template(TableLayout.class, "table.sql", values)
+        + leaveToCollector();
+  }
+
+  /**
+   * Keeps autovacuum from what the collector does. Autovacuum would do it to hundreds of tables at
+   * once, and so invalidate all the workers' plans.
+   */
+  public String leaveToCollector() {
+    return """
+        ALTER TABLE %s SET (autovacuum_analyze_threshold = 2147483647);
+        ALTER TABLE %s SET (autovacuum_enabled = off);
+        """
+        .formatted(current(), undo());
   }
 
   public String drop() {
