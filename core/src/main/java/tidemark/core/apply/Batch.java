@@ -79,7 +79,7 @@ public final class Batch {
             || (effort < limit.effort()
                 && (locked.contains(table)
                     || !byId.containsKey(table)
-                    || locks + locksOf(byId.get(table)) <= limit.locks()));
+                    || limit.mayLock().test(locks + locksOf(byId.get(table)))));
     full |= !admits;
     return admits;
   }

@@ -394,7 +394,9 @@ final class ApplyAssignment extends Node {
 
   /** In some scenarios a batch has one table and a few changes, so that it ends within parts. */
   private BatchLimit batchLimit() {
-    return cluster.scenario().batchBytes() < 100 ? new BatchLimit(0, 12) : BatchLimit.NONE;
+    return cluster.scenario().batchBytes() < 100
+        ? new BatchLimit(locks -> false, 12)
+        : BatchLimit.NONE;
   }
 
   /** Commits the first batch, and each of the others once the one before has been answered. */

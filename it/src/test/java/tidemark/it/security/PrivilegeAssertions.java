@@ -27,7 +27,7 @@ final class PrivilegeAssertions {
                 """);
     assertThat(storage)
         .anyMatch(sql -> sql.contains("undo_"))
-        .anyMatch(sql -> sql.contains("apply_"));
+        .anyMatch(sql -> sql.contains("assemble"));
     storage.forEach(sql -> assertDenied(reader, sql));
     assertDenied(reader, "UPDATE tidemark.consistent SET lsn = 0");
     assertDenied(reader, "DELETE FROM tidemark.serving");

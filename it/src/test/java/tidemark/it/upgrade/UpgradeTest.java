@@ -64,7 +64,7 @@ class UpgradeTest {
       BEGIN
         FOR statement IN
           SELECT format('ALTER FUNCTION %s COST 7', oid::regprocedure) FROM pg_proc
-          WHERE proname ~ '^(guard|apply_accounts_[0-9]+|after_ddl)$'
+          WHERE proname ~ '^(guard|assemble|after_ddl)$'
           UNION ALL
           SELECT format('CREATE OR REPLACE VIEW %s AS SELECT * FROM (%s) old', oid::regclass, rtrim(pg_get_viewdef(oid), ';'))
           FROM pg_class WHERE relkind = 'v' AND relname ~ '^(accounts|events|progress|shard_.*|on0_accounts_.*)$'

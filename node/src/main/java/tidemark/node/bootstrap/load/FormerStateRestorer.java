@@ -72,7 +72,7 @@ public record FormerStateRestorer(Session session, boolean behindHead) {
     executeEach(session.texts(STORAGE_BACK));
     for (Table table : latest.catalog().tables()) {
       TableLayout layout = new TableLayout(table);
-      session.execute(layout.routines().drop() + "; " + layout.routines().create(List.of()));
+      session.execute(layout.routines().drop() + "; " + layout.routines().create());
       if (behindHead) {
         createView(new ShardView(table).create(latest.catalog(), latest.since()));
       }

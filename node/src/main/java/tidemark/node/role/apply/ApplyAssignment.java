@@ -8,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
+import tidemark.core.apply.LockPool;
 import tidemark.core.capture.Admissions;
 import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
@@ -139,6 +140,7 @@ final class ApplyAssignment implements AutoCloseable {
     new FramePushLinks(resources.setup().queues(), channels).keep(run, resources.config());
     List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
     RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
+    LockPool locks = backends.newLockPool(channels.size());
     Semaphore largeItems = LargeItemPermit.newShared();
     for (int i = 0; i < placement.connections(); i++) {
       run.spawn(
@@ -148,13 +150,7 @@ final class ApplyAssignment implements AutoCloseable {
             ApplyConnection applyConnection =
                 new ApplyConnection(
                     new ApplySession(
-                        run,
-                        replica,
-                        barriers,
-                        movedRows,
-                        largeItem,
-                        placement.epoch(),
-                        placement.connections()),
+                        run, replica, barriers, movedRows, largeItem, placement.epoch(), locks),
                     largeItem,
                     problemLog);
             connections.add(applyConnection);

@@ -476,11 +476,6 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.raise_missing_rows(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  RAISE '% of the rows that the source changed are missing from table %', missing, name USING ERRCODE = 'TM002';
-END $$;
-
 {storage}
 
 -- For the status: the LSNs and the epoch that a shard would serve to a head, whatever the table.

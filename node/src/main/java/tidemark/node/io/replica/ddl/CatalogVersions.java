@@ -327,11 +327,7 @@ public final class CatalogVersions {
       }
       RetiredObjects.Remaining left =
           RetiredObjects.sweep(
-              session,
-              latest().catalog(),
-              retired,
-              LockBudget.tablesOnCopy(session),
-              former.keptObjects());
+              session, retired, LockBudget.tablesOnCopy(session), former.keptObjects());
       if (left == RetiredObjects.Remaining.NOTHING) {
         new QuarantineTable(session).forgetEnded(retired);
       }

@@ -59,7 +59,7 @@ public final class CopyRenewal implements Renewal {
         script.add(layout.leaveToCollector());
       }
       if (session.hasRelation(layout.routines().writeType())) {
-        script.add(layout.routines().functions(RetiredObjects.parkedIn(session, layout)));
+        script.add(layout.routines().dropFormerFunctions());
       }
     }
     if (behindHead) {

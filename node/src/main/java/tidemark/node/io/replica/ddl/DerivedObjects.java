@@ -14,8 +14,9 @@ import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * The functions and indexes that changed tables lack. They follow from a table's definition alone,
- * so they are created once, after any number of changes to its storage, forward or back.
+ * The write types, triggers and indexes that changed tables lack. They follow from a table's
+ * definition alone, so they are created once, after any number of changes to its storage, forward
+ * or back.
  */
 final class DerivedObjects {
   private final Set<Integer> lackingRoutines = new HashSet<>();
@@ -45,8 +46,7 @@ final class DerivedObjects {
     List<String> routines = new ArrayList<>();
     for (Table table : catalog.tables()) {
       if (lackingRoutines.contains(table.id())) {
-        TableLayout layout = new TableLayout(table);
-        routines.add(layout.routines().create(RetiredObjects.parkedIn(session, layout)));
+        routines.add(new TableLayout(table).routines().create());
       }
       if (lackingIndexes.contains(table.id())
           && StorageMigration.isSmall(session, new TableLayout(table))) {

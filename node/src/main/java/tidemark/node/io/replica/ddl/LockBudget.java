@@ -21,9 +21,9 @@ public final class LockBudget {
 
   private LockBudget() {}
 
-  /** The locks that each of these connections may hold for a batch: half of all, together. */
-  public static long locksOfBatch(Session session, int connections) throws SQLException {
-    return lockTable(session) / 2 / connections;
+  /** The locks that all batches may hold together. */
+  public static long locksOfBatches(Session session) throws SQLException {
+    return lockTable(session) * 2 / 3;
   }
 
   static int tablesOnCopy(Session session) throws SQLException {

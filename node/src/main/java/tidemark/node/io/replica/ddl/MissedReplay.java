@@ -8,24 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.MissedStretch;
 import tidemark.core.apply.StagedChanges;
-import tidemark.core.apply.TableWrites;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.log.ValueFragment;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.FragmentTable;
 import tidemark.node.io.replica.layout.HandoverTable;
-import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.write.RowWriter;
 
 /**
  * Puts a closed table's rows of an LSN in the place of what its resync has brought, from its {@link
@@ -69,8 +65,9 @@ public final class MissedReplay {
     if (!stretches.get(0).truncated()) {
       restore(copy, new LastWholeRows(copy).at(lsn).get(table.id()), stretches);
     }
+    RowWriter rows = new RowWriter(copy);
     for (int channel : missed.channels(StagedChanges.missedStream(table.id()))) {
-      channels.put(channel, new Channel(copy, channel, stretches));
+      channels.put(channel, new Channel(rows, channel, stretches));
     }
     return true;
   }
@@ -105,11 +102,13 @@ public final class MissedReplay {
         moved |= channel.advance();
       }
     }
+    channels.values().forEach(channel -> channel.rows.close());
     return unfinished.isEmpty();
   }
 
   /** How far one channel's changes have been applied. */
   private final class Channel {
+    private final RowWriter rows;
     private final Session copy;
     private final int id;
     private final List<MissedStretch> stretches;
@@ -117,8 +116,9 @@ public final class MissedReplay {
     private long chunk;
     private boolean finished;
 
-    Channel(Session copy, int id, List<MissedStretch> stretches) {
-      this.copy = copy;
+    Channel(RowWriter rows, int id, List<MissedStretch> stretches) {
+      this.rows = rows;
+      copy = rows.session();
       this.id = id;
       this.stretches = stretches;
       chunk = stretches.get(0).lastChunkBefore(id);
@@ -138,12 +138,10 @@ public final class MissedReplay {
         if (change.kind() == Change.Kind.HAND_OVER) {
           write(batch);
           batch = newBatch();
-          copy.call(
-              layout.routines().handOver(),
-              change.handover(),
-              commit.bits(),
-              0L,
-              RowArray.of(List.of(new TableWrites.Version(change.row(), Lsn.ZERO, Lsn.MAX))));
+          rows.handOver(
+              new StagedChanges.HandOver(
+                  table, change.row(), change.handover(), new TimedLsn(commit, 0)));
+          rows.pipeline().flush();
         } else if (change.kind() == Change.Kind.TAKE_OVER) {
           Optional<Tuple> old = handedOver(change.handover());
           if (old.isEmpty()) {
@@ -186,27 +184,8 @@ public final class MissedReplay {
     }
 
     private void write(Batch batch) throws SQLException {
-      for (Batch.EarlyFragment ahead : batch.fragments()) {
-        ValueFragment fragment = ahead.fragment();
-        copy.call(
-            FragmentTable.INSERT,
-            fragment.name(),
-            fragment.offset(),
-            fragment.bytes(),
-            ahead.until().bits());
-      }
-      for (TableWrites writes : batch.writes()) {
-        List<RowArray> lists =
-            Stream.of(writes.passing(), writes.deleted(), writes.updated(), writes.inserted())
-                .map(RowArray::of)
-                .toList();
-        copy.call(
-            "SELECT %s(%s)"
-                .formatted(
-                    layout.routines().apply(),
-                    lists.stream().map(RowArray::placeholder).collect(Collectors.joining(", "))),
-            lists.toArray());
-      }
+      rows.write(batch);
+      rows.pipeline().flush();
     }
   }
 }

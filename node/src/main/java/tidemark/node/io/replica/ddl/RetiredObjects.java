@@ -2,25 +2,20 @@ package tidemark.node.io.replica.ddl;
 
 import java.security.SecureRandom;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tidemark.core.Invariant;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.PrivateObjects;
-import tidemark.node.io.replica.layout.TableLayout;
 
 /**
  * Sets aside the objects that a schema change no longer needs, under names that contain its LSN.
@@ -30,9 +25,6 @@ import tidemark.node.io.replica.layout.TableLayout;
  * @param number distinguishes the schema changes of one transaction
  */
 public record RetiredObjects(Lsn since, long number) {
-  private static final String IS_IN_USE =
-      "SELECT prosrc ~ (? || '\\M') FROM pg_proc WHERE oid = ?::regproc";
-
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private static final Pattern QUALIFIED =
@@ -77,13 +69,7 @@ public record RetiredObjects(Lsn since, long number) {
   /** What a sweep has left undone. */
   public enum Remaining {
     NOTHING,
-    MORE,
-    /**
-     * Dropped columns have only now been removed from their tables' functions. A worker that is
-     * already running such a function would fail if they were dropped at once, so they wait for a
-     * later sweep.
-     */
-    COLUMNS_IN_USE
+    MORE
   }
 
   /** Moves the broken types out of the way, and creates or extends the others. */
@@ -127,12 +113,6 @@ public record RetiredObjects(Lsn since, long number) {
     return "_tm_dropped_%d_%d".formatted(since.bits(), column.number());
   }
 
-  static List<String> parkedIn(Session session, TableLayout layout) throws SQLException {
-    return session.texts(
-        "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname ~ '^_tm_dropped_'",
-        layout.versions());
-  }
-
   /**
    * Destroys all that was retired at or below the bound, except what users' own objects still need.
    * The caller holds off barriers.
@@ -140,34 +120,16 @@ public record RetiredObjects(Lsn since, long number) {
    * @param most how many objects to drop at most; each takes a dozen locks or more
    * @param kept the OIDs of objects that must stay as they are
    */
-  public static Remaining sweep(
-      Session session, Catalog catalog, Lsn bound, int most, List<Long> kept) throws SQLException {
-    record Drop(int table, String column, String statement) {}
-    List<Drop> drops =
-        session.list(
+  public static Remaining sweep(Session session, Lsn bound, int most, List<Long> kept)
+      throws SQLException {
+    List<String> drops =
+        session.texts(
             Sql.load(RetiredObjects.class, "retired.sql"),
-            row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
             bound.bits(),
             kept.stream().mapToLong(Long::longValue).toArray(),
             most);
-    Set<Integer> inUse = new HashSet<>();
-    for (Drop drop : drops) {
-      Optional<TableLayout> layout = catalog.table(drop.table()).map(TableLayout::new);
-      if (layout.isPresent()
-          && session.queryBoolean(IS_IN_USE, drop.column(), layout.get().routines().apply())) {
-        List<String> parked = new ArrayList<>(parkedIn(session, layout.get()));
-        drops.stream()
-            .filter(each -> each.table() == drop.table())
-            .map(Drop::column)
-            .forEach(parked::remove);
-        session.execute(layout.get().routines().functions(parked));
-        inUse.add(drop.table());
-      } else if (!inUse.contains(drop.table())) {
-        session.execute(drop.statement());
-      }
-    }
-    if (!inUse.isEmpty()) {
-      return Remaining.COLUMNS_IN_USE;
+    for (String drop : drops) {
+      session.execute(drop);
     }
     return drops.size() < most ? Remaining.NOTHING : Remaining.MORE;
   }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +29,6 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.FragmentTable;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
@@ -63,22 +61,12 @@ public final class SchemaChangeBarriers {
    * @param quarantined for some tables, the commit from which their changes are skipped
    */
   public record Current(
-      long number,
-      Catalog catalog,
-      Map<Integer, Table> tables,
-      Map<Integer, String> applyFunctions,
-      Map<Integer, Lsn> quarantined) {
-    /** Computed when first needed: most tables are not written between two schema changes. */
-    public String applyFunction(Table table) {
-      return applyFunctions.computeIfAbsent(
-          table.id(), id -> new TableLayout(tables.get(id)).routines().apply());
-    }
-  }
+      long number, Catalog catalog, Map<Integer, Table> tables, Map<Integer, Lsn> quarantined) {}
 
   private final boolean behindHead;
   private final ReaderEviction eviction;
   private final BarrierStateCache stateCache = new BarrierStateCache(System.nanoTime());
-  private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of(), Map.of());
+  private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of());
 
   /**
    * The barriers that were completed when the channels last met at one, as far as this node knows.
@@ -126,17 +114,10 @@ public final class SchemaChangeBarriers {
     }
     if (newer.isPresent()) {
       Catalog catalog = newer.get().source();
-      current =
-          new Current(
-              newer.get().number(),
-              catalog,
-              catalog.tablesById(),
-              new ConcurrentHashMap<>(),
-              quarantined);
+      current = new Current(newer.get().number(), catalog, catalog.tablesById(), quarantined);
     } else {
       Current old = current;
-      current =
-          new Current(old.number(), old.catalog(), old.tables(), old.applyFunctions(), quarantined);
+      current = new Current(old.number(), old.catalog(), old.tables(), quarantined);
     }
   }
 

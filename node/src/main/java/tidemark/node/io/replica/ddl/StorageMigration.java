@@ -23,6 +23,7 @@ import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 import tidemark.node.io.replica.view.StoragePolicy;
+import tidemark.node.io.replica.write.WriteSql;
 
 /** Takes a copy's storage and views from one catalog to the next, or back. */
 final class StorageMigration {
@@ -63,8 +64,7 @@ final class StorageMigration {
       TableLayout layout = new TableLayout(after.table(id).orElseThrow());
       if (!changed.contains(id) && !after.closed().containsKey(id) && isSmall(session, layout)) {
         steps.add(
-            layout.routines().deleteAll(retired.since(), RetiredObjects.parkedIn(session, layout)),
-            "");
+            new WriteSql(layout, layout.parkedColumns(session)).deleteAll(retired.since()), "");
         renewed.remove(id);
       }
     }

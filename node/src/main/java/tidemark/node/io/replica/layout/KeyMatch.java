@@ -25,12 +25,12 @@ public record KeyMatch(Table table) {
   }
 
   /** The indexed expression of a table without a key. It only narrows the search. */
-  String digest(String alias) {
+  public String digest(String alias) {
     return "tidemark_data.digest(" + row(alias, digestedColumns()) + ")";
   }
 
   /** What tells the rows of a table without a key apart. */
-  String text(String alias) {
+  public String text(String alias) {
     return row(alias, table.columns()) + "::text COLLATE \"C\"";
   }
 
@@ -45,7 +45,7 @@ public record KeyMatch(Table table) {
    * one is the last under its key. The last column is compared by two inequalities, since with
    * equality the planner would drop the order as needless.
    */
-  String newestFirst() {
+  public String newestFirst() {
     if (table.isKeyless()) {
       return same();
     }

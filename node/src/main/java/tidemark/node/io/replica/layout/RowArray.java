@@ -2,9 +2,11 @@ package tidemark.node.io.replica.layout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.postgresql.core.ParameterList;
 import org.postgresql.util.PGBinaryObject;
 import org.postgresql.util.PGobject;
 import tidemark.core.apply.TableWrites;
@@ -13,6 +15,7 @@ import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.TypeOid;
+import tidemark.node.base.postgres.Pipeline;
 
 /**
  * A {@code text[]} parameter whose elements are row literals such as {@code ("1","a",)}. The array
@@ -21,7 +24,7 @@ import tidemark.core.schema.TypeOid;
  *
  * <p>A literal with a large value is sent in segments, which the server joins with that value.
  */
-public final class RowArray extends PGobject implements PGBinaryObject {
+public final class RowArray extends PGobject implements PGBinaryObject, Pipeline.Parameter {
   private static final int COUNT_AT = 12;
 
   private final transient ByteWriter out;
@@ -93,9 +96,23 @@ public final class RowArray extends PGobject implements PGBinaryObject {
     return out.int32(0).int8('"').size() - 1;
   }
 
+  /** If so, {@code tidemark_data.assemble()} has to make the literals. */
+  public boolean isSegmented() {
+    return segmented;
+  }
+
   /** What stands for it in a statement. */
   public String placeholder() {
     return segmented ? "tidemark_data.assemble(?)" : "?";
+  }
+
+  @Override
+  public void bind(ParameterList list, int index) throws SQLException {
+    if (rows == 0) {
+      list.setNull(index, TypeOid.TEXT_ARRAY);
+    } else {
+      list.setBinaryParameter(index, out.toArray(), TypeOid.TEXT_ARRAY);
+    }
   }
 
   private void quote(byte[] bytes, int from, int to) {

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.layout;
 
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.ExpressionBasis;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
 /** The names of one source table's objects on the replica, and the SQL for its storage. */
@@ -36,8 +38,8 @@ public record TableLayout(Table table) {
     return object("undo");
   }
 
-  public ApplyFunctions routines() {
-    return new ApplyFunctions(this);
+  public WriteObjects routines() {
+    return new WriteObjects(this);
   }
 
   public IndexLayout indexes() {
@@ -65,7 +67,7 @@ public record TableLayout(Table table) {
   }
 
   public String create() {
-    return createStorage() + routines().create(List.of());
+    return createStorage() + routines().create();
   }
 
   /** The tables, without their indexes and routines. */
@@ -166,29 +168,36 @@ public record TableLayout(Table table) {
     return uncollated.formatted(cast, virtual.type());
   }
 
+  /** The columns that the source has dropped, and that are still stored under another name. */
+  public List<String> parkedColumns(Session session) throws SQLException {
+    return session.texts(
+        "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname ~ '^_tm_dropped_' ORDER BY attname",
+        versions());
+  }
+
   public String copyInWithLsn() {
     return "COPY %s (%s) FROM STDIN".formatted(current(), Sql.list(Sql.columns(table), "_tm_from"));
   }
 
-  String column(int position) {
+  public String column(int position) {
     return Sql.name(table.columns().get(position).name());
   }
 
-  String each(IntFunction<String> expression) {
+  public String each(IntFunction<String> expression) {
     return IntStream.range(0, table.columns().size())
         .mapToObj(expression)
         .collect(Collectors.joining(", "));
   }
 
   /** Such a value is short, and the source never leaves it out of an update. */
-  boolean hasFixedLength(int position) {
+  public boolean hasFixedLength(int position) {
     return TypeOid.hasFixedLength(table.columns().get(position).typeOid());
   }
 
   /** For a template: the names of the table's objects, by their kinds. */
   Map<String, String> objects() {
     Map<String, String> values = new HashMap<>();
-    for (String kind : List.of("versions", "current", "undo", "write")) {
+    for (String kind : List.of("versions", "current", "undo")) {
       values.put(kind, object(kind));
     }
     return values;

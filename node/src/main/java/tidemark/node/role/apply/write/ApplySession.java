@@ -17,6 +17,7 @@ import tidemark.core.Problem;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
+import tidemark.core.apply.LockPool;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.StalePlans;
 import tidemark.core.log.Frame;
@@ -29,8 +30,8 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.write.RowWriter;
 
 /**
  * A connection on which workers commit. Commits are asynchronous: the publisher's next synchronous
@@ -58,20 +59,25 @@ public final class ApplySession implements StagedChanges {
   private final MovedRowFetcher movedRows;
   private final long epoch;
   private final SchemaChangeBarriers barriers;
+  private final LockPool.Share locks;
   private final BatchLimit limit;
   private final LargeItemPermit largeItem;
   private Scope connection;
   private volatile Session session;
+  private RowWriter writer;
   private StalePlans stalePlans = new StalePlans();
   private long plannedFor = Long.MIN_VALUE;
+
+  /** The steps of the transaction that is open. */
+  private List<Step> openSteps = List.of();
 
   /** Caches the state of barriers, so that all channels of a batch see the same. */
   private final Map<Long, BarrierState> barrierStates = new HashMap<>();
 
   /**
    * {@code epoch} is the fencing token of the assignment under which this node has its channels,
-   * and {@code connections} how many sessions that has. A batch takes as long as it takes, so the
-   * caller must watch for a lost connection.
+   * and {@code lockPool} is shared by that assignment's sessions. A batch takes as long as it
+   * takes, so the caller must watch for a lost connection.
    */
   public ApplySession(
       Scope scope,
@@ -80,7 +86,7 @@ public final class ApplySession implements StagedChanges {
       MovedRowFetcher movedRows,
       LargeItemPermit largeItem,
       long epoch,
-      int connections)
+      LockPool lockPool)
       throws SQLException, CopyNotBuiltException {
     this.barriers = barriers;
     this.movedRows = movedRows;
@@ -90,7 +96,9 @@ public final class ApplySession implements StagedChanges {
     this.scope = scope;
     connection = scope.own(new Scope());
     session = connect(connection);
-    limit = BatchLimit.ofLocks(LockBudget.locksOfBatch(session, connections));
+    writer = new RowWriter(session);
+    locks = lockPool.newShare();
+    limit = new BatchLimit(locks::growTo, Long.MAX_VALUE);
     session.withNetworkTimeout(Duration.ZERO);
   }
 
@@ -106,6 +114,7 @@ public final class ApplySession implements StagedChanges {
    * must not go unnoticed. If the server is full, the old one goes on until as many more are stale.
    */
   public void renewIfDue() throws SQLException, CopyNotBuiltException {
+    locks.release(); // A batch may have been filled and never written.
     if (!stalePlans.areTooMany() || !RENEWING.tryAcquire()) {
       return;
     }
@@ -126,6 +135,7 @@ public final class ApplySession implements StagedChanges {
       scope.release(connection);
       connection = next;
       session = renewed;
+      writer = new RowWriter(renewed);
     } finally {
       RENEWING.release();
     }
@@ -177,37 +187,81 @@ public final class ApplySession implements StagedChanges {
   public void commit(
       Batch batch, List<ChannelPosition> positions, boolean longLockWait, Future<?> previous)
       throws SQLException, ExecutionException, InterruptedException {
-    if (plannedFor != barriers.current().number()) {
-      // PostgreSQL does not notice that a type in a prepared statement has been made anew.
-      plannedFor = barriers.current().number();
-      session.execute("DISCARD PLANS");
-      stalePlans.catalogChanged(plannedFor, barriers.current().tables());
-    }
-    stalePlans.written(batch.firstCommits().keySet());
-
-    String timeout = longLockWait ? LONG_WAIT : SHORT_WAIT;
     try {
-      BatchScript script = new BatchScript(session, barriers);
+      BatchScript script = begin(batch);
       if (previous.isDone()) {
         // The positions go first, so that a replaced worker fails before it has locked any row.
         previous.get();
-        script.advance(positions, epoch, timeout).write(batch);
+        script.advance(positions, epoch, lockWait(longLockWait)).write(batch);
       } else {
         script.write(batch).flush();
         previous.get();
-        script.advance(positions, epoch, timeout);
+        script.advance(positions, epoch, lockWait(longLockWait));
       }
-      script.steps(batch.steps()).commit();
-      barriers.committed(batch.steps());
+      script.steps(openSteps);
     } catch (ExecutionException e) {
-      session.execute("ROLLBACK");
+      rollBack();
       throw e;
     } catch (SQLException e) {
-      if (!Database.isUnavailable(e)) {
-        session.execute("ROLLBACK");
-      }
-      throw e;
+      throw rolledBack(e);
     }
+    commitWritten();
+  }
+
+  /**
+   * Does all that {@link #commit} does, but leaves the transaction open. Unless it fails, the
+   * caller must go on to {@link #commitWritten} or {@link #rollBack}.
+   */
+  public void write(Batch batch, List<ChannelPosition> positions) throws SQLException {
+    try {
+      begin(batch).advance(positions, epoch, SHORT_WAIT).write(batch).steps(openSteps).flush();
+    } catch (SQLException e) {
+      throw rolledBack(e);
+    }
+  }
+
+  public void commitWritten() throws SQLException {
+    try {
+      script().commit();
+    } catch (SQLException e) {
+      throw rolledBack(e);
+    }
+    locks.release();
+    barriers.committed(openSteps);
+    openSteps = List.of();
+  }
+
+  public void rollBack() throws SQLException {
+    locks.release();
+    openSteps = List.of();
+    session.execute("ROLLBACK");
+  }
+
+  private BatchScript begin(Batch batch) throws SQLException {
+    SchemaChangeBarriers.Current current = barriers.current();
+    if (plannedFor != current.number()) {
+      writer.catalogChanged(current.tables());
+      plannedFor = current.number();
+      stalePlans.catalogChanged(plannedFor, current.tables());
+    }
+    stalePlans.written(batch.firstCommits().keySet());
+    openSteps = batch.steps();
+    return script().begin();
+  }
+
+  private BatchScript script() {
+    return new BatchScript(writer, barriers);
+  }
+
+  private SQLException rolledBack(SQLException failure) throws SQLException {
+    if (!Database.isUnavailable(failure)) {
+      rollBack();
+    }
+    return failure;
+  }
+
+  private static String lockWait(boolean isLong) {
+    return isLong ? LONG_WAIT : SHORT_WAIT;
   }
 
   /**
@@ -216,18 +270,15 @@ public final class ApplySession implements StagedChanges {
    */
   public boolean isolateFailure(Batch batch, List<ChannelPosition> positions) throws SQLException {
     try {
-      return new FailedBatchAnalysis(session, barriers, epoch).removeCauses(batch, positions);
+      return new FailedBatchAnalysis(writer, barriers, epoch).removeCauses(batch, positions);
     } catch (SQLException e) {
-      if (!Database.isUnavailable(e)) {
-        session.execute("ROLLBACK");
-      }
-      throw e;
+      throw rolledBack(e);
     }
   }
 
   public void isolateFailure(TableFailureException failure) throws SQLException {
     Problem problem = failure.problems().get(0);
-    new FailedBatchAnalysis(session, barriers, epoch)
+    new FailedBatchAnalysis(writer, barriers, epoch)
         .quarantine(
             failure.table(),
             failure.commit(),

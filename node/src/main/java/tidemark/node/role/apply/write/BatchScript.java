@@ -4,23 +4,21 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.StringJoiner;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.FrameItem;
-import tidemark.core.log.Lsn;
-import tidemark.core.log.ValueFragment;
+import tidemark.core.log.LargeValue;
 import tidemark.core.schema.RowKey;
-import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Pipeline;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.layout.FragmentTable;
 import tidemark.node.io.replica.layout.RowArray;
-import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.write.RowWriter;
 
-/** A batch as SQL: one transaction, sent in one round trip unless it has many rows. */
+/** A batch as SQL: one transaction. Its statements are queued until a flush or the commit. */
 final class BatchScript {
   private static final String PUT =
       "INSERT INTO tidemark_data.stage VALUES (?, ?, ?, ?, DEFAULT, ?)";
@@ -41,20 +39,27 @@ final class BatchScript {
   private static final String IF_BEGUN =
       " HAVING EXISTS (SELECT FROM tidemark_data.stage WHERE channel = -1 AND stream = ?)";
 
-  /** The protocol allows 65,535 in one round trip. */
-  private static final int MANY_PARAMETERS = 30_000;
-
   private final SchemaChangeBarriers barriers;
-  private final StringBuilder sql = new StringBuilder("BEGIN; ");
-  private final List<Object> parameters = new ArrayList<>();
-  private final Session session;
+  private final RowWriter writer;
+  private final Pipeline pipeline;
 
-  BatchScript(Session session, SchemaChangeBarriers barriers) {
+  BatchScript(RowWriter writer, SchemaChangeBarriers barriers) {
     this.barriers = barriers;
-    this.session = session;
+    this.writer = writer;
+    pipeline = writer.pipeline();
   }
 
-  BatchScript advance(List<ChannelPosition> positions, long epoch, String timeout) {
+  BatchScript begin() throws SQLException {
+    pipeline.discard();
+    add("BEGIN");
+    return this;
+  }
+
+  BatchScript advance(List<ChannelPosition> positions, long epoch, String timeout)
+      throws SQLException {
+    if (positions.isEmpty()) {
+      return this;
+    }
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, epoch));
     long[] before = positions.stream().mapToLong(each -> each.appliedBefore().bits()).toArray();
@@ -63,23 +68,8 @@ final class BatchScript {
   }
 
   BatchScript write(Batch batch) throws SQLException {
-    List<BulkInsert> bulkInserts = new ArrayList<>();
-    for (Batch.EarlyFragment ahead : batch.fragments()) {
-      ValueFragment fragment = ahead.fragment();
-      add(
-          FragmentTable.INSERT,
-          fragment.name(),
-          fragment.offset(),
-          fragment.bytes(),
-          ahead.until().bits());
-    }
     ByteWriter insertedKeys = new ByteWriter(0);
-    for (TableWrites writes : batch.writes()) {
-      boolean bulk = BulkInsert.isWorthwhile(writes.inserted());
-      if (bulk) {
-        bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
-      }
-      apply(writes, bulk ? List.of() : writes.inserted());
+    for (TableWrites writes : writer.write(batch)) {
       if (!writes.inserted().isEmpty()) {
         insertedKeys.int32(writes.table().id()).varint(writes.inserted().size());
         writes
@@ -93,15 +83,16 @@ final class BatchScript {
           batch.newestCommit().bits(),
           insertedKeys.toArray());
     }
-    for (BulkInsert insert : bulkInserts) {
-      flush();
-      insert.run(session);
+    for (LargeValue value : batch.consumed()) {
+      add(FragmentTable.DELETE, value.name());
     }
-    batch.consumed().forEach(value -> add(FragmentTable.DELETE, value.name()));
     return this;
   }
 
   void commit() throws SQLException {
+    if (pipeline.hasChecks()) {
+      flush();
+    }
     add("COMMIT");
     flush();
   }
@@ -117,9 +108,6 @@ final class BatchScript {
         arrivals.add(arrive);
       } else {
         addStep(step);
-        if (parameters.size() > MANY_PARAMETERS) {
-          flush();
-        }
       }
     }
     if (!arrivals.isEmpty()) {
@@ -131,20 +119,16 @@ final class BatchScript {
     }
     if (schemaChange.isPresent()) {
       flush();
-      barriers.applySchemaChange(session, schemaChange.get());
+      barriers.applySchemaChange(writer.session(), schemaChange.get());
     }
     return this;
   }
 
   void flush() throws SQLException {
-    if (!sql.isEmpty()) {
-      session.call(sql.toString(), parameters.toArray());
-    }
-    sql.setLength(0);
-    parameters.clear();
+    pipeline.flush();
   }
 
-  private void addStep(StagedChanges.Step step) {
+  private void addStep(StagedChanges.Step step) throws SQLException {
     if (step instanceof StagedChanges.Put put) {
       FrameItem.Chunk chunk = put.chunk();
       add(
@@ -182,38 +166,11 @@ final class BatchScript {
           lost.handover(),
           lost.commit().bits());
     } else if (step instanceof StagedChanges.HandOver hand) {
-      RowArray key = RowArray.of(List.of(new TableWrites.Version(hand.key(), Lsn.ZERO, Lsn.MAX)));
-      add(
-          new TableLayout(hand.table()).routines().handOver(),
-          hand.handover(),
-          hand.commit().lsn().bits(),
-          hand.commit().micros(),
-          key);
+      writer.handOver(hand);
     }
   }
 
-  private void apply(TableWrites writes, List<TableWrites.Version> inserted) throws SQLException {
-    RowArray[] lists = {
-      RowArray.of(writes.passing()),
-      RowArray.of(writes.deleted()),
-      RowArray.of(writes.updated()),
-      RowArray.of(inserted)
-    };
-    StringJoiner arguments = new StringJoiner(", ");
-    for (RowArray list : lists) {
-      arguments.add(list.placeholder());
-    }
-    if (BulkUndo.isWorthwhile(writes)) {
-      flush();
-      BulkUndo.write(session, writes, arguments.toString(), List.of(lists));
-    } else {
-      String function = barriers.current().applyFunction(writes.table());
-      add("SELECT " + function + "(" + arguments + ")", (Object[]) lists);
-    }
-  }
-
-  private void add(String statement, Object... values) {
-    sql.append(statement).append("; ");
-    parameters.addAll(List.of(values));
+  private void add(String statement, Object... values) throws SQLException {
+    pipeline.add(statement, values);
   }
 }

@@ -13,17 +13,19 @@ import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.write.RowWriter;
 
 /**
  * Finds the tables whose changes made the server reject a batch, by writing each table's changes
  * alone in a transaction that is rolled back. So nothing is concluded from an error's text, or from
  * an error that does not come again.
  */
-record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long epoch) {
+record FailedBatchAnalysis(RowWriter writer, SchemaChangeBarriers barriers, long epoch) {
   private static final String LOCK_TIMEOUT = "1s";
 
-  /** Raised by {@code tidemark_data.raise_missing_rows()}. No index is the cause of that. */
-  private static final String MISSING_ROWS = "TM002";
+  private Session session() {
+    return writer.session();
+  }
 
   /**
    * Drops the indexes that fail on a row, and closes on this server the tables that fail for any
@@ -35,12 +37,15 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
       Batch alone = batch.only(each.getKey());
       // The positions fail first for a worker that has been replaced, whose rows are out of date.
       Optional<SQLException> rejection =
-          dryRun(new BatchScript(session, barriers).advance(positions, epoch, LOCK_TIMEOUT), alone);
-      session.execute("ROLLBACK");
+          dryRun(
+              new BatchScript(writer, barriers).begin().advance(positions, epoch, LOCK_TIMEOUT),
+              alone);
+      session().execute("ROLLBACK");
       if (rejection.isPresent()) {
         found = true;
         Table table = barriers.current().tables().get(each.getKey());
-        if (MISSING_ROWS.equals(rejection.get().getSQLState())
+        // No index is the cause of a missing row.
+        if (RowWriter.MISSING_ROWS.equals(rejection.get().getSQLState())
             || !dropFailingIndexes(table, alone)) {
           quarantine(table.id(), each.getValue(), Database.firstLine(rejection.get()));
         }
@@ -50,8 +55,8 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
   }
 
   void quarantine(int table, Lsn from, String error) throws SQLException {
-    new QuarantineTable(session).add(barriers.current().catalog(), table, from, error);
-    barriers.refresh(session);
+    new QuarantineTable(session()).add(barriers.current().catalog(), table, from, error);
+    barriers.refresh(session());
   }
 
   /**
@@ -59,18 +64,18 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
    * closed after all, and loses the index when it is resynced.
    */
   private boolean dropFailingIndexes(Table table, Batch alone) throws SQLException {
-    session.execute("BEGIN; SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'");
+    session().execute("BEGIN; SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'");
     try {
       boolean fixed =
-          new SecondaryIndexes(session, table)
-              .dropThoseThatFail(() -> dryRun(new BatchScript(session, barriers), alone));
-      session.execute(fixed ? "COMMIT" : "ROLLBACK");
+          new SecondaryIndexes(session(), table)
+              .dropThoseThatFail(() -> dryRun(new BatchScript(writer, barriers).begin(), alone));
+      session().execute(fixed ? "COMMIT" : "ROLLBACK");
       return fixed;
     } catch (SQLException e) {
       if (!Database.isLockWait(e) && !Database.isRejection(e)) {
         throw e;
       }
-      session.execute("ROLLBACK");
+      session().execute("ROLLBACK");
       return false;
     }
   }

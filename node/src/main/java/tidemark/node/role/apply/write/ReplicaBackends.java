@@ -2,6 +2,7 @@ package tidemark.node.role.apply.write;
 
 import java.sql.SQLException;
 import java.util.Optional;
+import tidemark.core.apply.LockPool;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.postgres.Session;
@@ -10,6 +11,7 @@ import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.LockHolders;
 import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.view.DemotedRole;
 
@@ -32,6 +34,12 @@ public final class ReplicaBackends {
 
   public Installation installation() {
     return new Installation(session);
+  }
+
+  /** For a node that applies so many of the copy's channels. */
+  public LockPool newLockPool(int channels) throws SQLException {
+    long all = session.number("SELECT count(*) FROM tidemark_data.channel");
+    return new LockPool(LockBudget.locksOfBatches(session) * channels / Math.max(1, all));
   }
 
   /** Ends the connections of earlier assignments: a paused worker may be holding locks. */

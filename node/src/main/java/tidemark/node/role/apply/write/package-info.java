@@ -3,7 +3,6 @@
  *
  * <p>An {@code ApplySession} is the session of one apply connection. A {@code BatchScript} writes
  * the batch's rows and its channels' positions together, by compare-and-set (rule 5 in
- * ARCHITECTURE.md), in one round trip. Only large numbers of rows are worth the extra round trips
- * of {@code COPY} ({@code BulkInsert}, {@code BulkUndo}).
+ * ARCHITECTURE.md). The rows' statements are in {@code io.replica.write}.
  */
 package tidemark.node.role.apply.write;

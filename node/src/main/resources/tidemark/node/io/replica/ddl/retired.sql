@@ -1,7 +1,7 @@
--- Statements that drop the columns, views and schemas that schema changes retired at or below an LSN, each with the
--- table and the column that it drops, if any. Whatever a user's own object depends on stays, until a later pass finds
--- it unused. So do the objects with the given OIDs, with their columns and types.
-SELECT id, name, format('SELECT tidemark.safe_drop(%L, %L, %L)', kind, target, nullif(name, ''))
+-- Statements that drop the columns, views and schemas that schema changes retired at or below an LSN. Whatever a
+-- user's own object depends on stays, until a later pass finds it unused. So do the objects with the given OIDs, with
+-- their columns and types.
+SELECT format('SELECT tidemark.safe_drop(%L, %L, %L)', kind, target, nullif(name, ''))
 FROM (
   SELECT *
   FROM (

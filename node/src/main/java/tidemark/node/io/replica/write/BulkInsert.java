@@ -1,4 +1,4 @@
-package tidemark.node.role.apply.write;
+package tidemark.node.io.replica.write;
 
 import java.sql.SQLException;
 import java.util.List;

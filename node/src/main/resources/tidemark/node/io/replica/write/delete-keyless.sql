@@ -2,7 +2,7 @@
 -- text. Identical deletes share one index probe, because otherwise they would all pick the same row.
 WITH alike AS (
   SELECT {n_digest} AS digest, {n_text} AS spelled, array_agg(n._tm_to) AS ends
-  FROM unnest($2::{write}[]) n GROUP BY 1, 2
+  FROM {rows} n GROUP BY 1, 2
 ), gone AS (
   DELETE FROM {current} t
   USING alike, LATERAL (
@@ -12,3 +12,4 @@ WITH alike AS (
       LIMIT cardinality(alike.ends)) enough) b
   WHERE t.ctid = b.tid
   RETURNING {t_columns}, alike.ends[b.nth] AS _tm_to)
+INSERT INTO {undo} ({undo_columns}, _tm_to) SELECT * FROM gone

@@ -1,0 +1,126 @@
+package tidemark.node.io.replica.write;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.TableWrites;
+import tidemark.core.log.ValueFragment;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Pipeline;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.layout.FragmentTable;
+import tidemark.node.io.replica.write.WriteSql.Kind;
+
+/**
+ * Writes batches' rows on one session, and keeps the tables' statements prepared there. Its methods
+ * queue statements in the pipeline, which the caller has to flush. A transaction must be open, or
+ * its {@code BEGIN} queued.
+ */
+public final class RowWriter {
+  /** The SQLSTATE for a row that should exist and does not (rule 5 in ARCHITECTURE.md). */
+  public static final String MISSING_ROWS = "TM002";
+
+  /** A type that a user's object needs is not dropped, but moved to another schema. */
+  private static final String TYPES_IN_USE =
+      "SELECT oid::int4 FROM pg_type WHERE oid = ANY (?::int4[]::oid[])"
+          + " AND (typnamespace = 'tidemark_data'::regnamespace) IS TRUE";
+
+  private final Session session;
+  private final Pipeline pipeline;
+  private final Map<Integer, TableStatements> tables = new HashMap<>();
+
+  public RowWriter(Session session) throws SQLException {
+    this.session = session;
+    pipeline = new Pipeline(session);
+  }
+
+  public Session session() {
+    return session;
+  }
+
+  public Pipeline pipeline() {
+    return pipeline;
+  }
+
+  /** After schema changes, closes the statements of the tables that they have changed. */
+  public void catalogChanged(Map<Integer, Table> now) throws SQLException {
+    int[] known = tables.values().stream().mapToInt(TableStatements::writeType).toArray();
+    Set<Integer> inUse = Set.copyOf(session.list(TYPES_IN_USE, row -> row.getInt(1), known));
+    for (TableStatements statements : List.copyOf(tables.values())) {
+      Table before = statements.layout().table();
+      Table after = now.get(before.id());
+      if (!inUse.contains(statements.writeType()) || after == null || !after.hasShapeOf(before)) {
+        tables.remove(before.id()).close();
+      }
+    }
+  }
+
+  /** Returns the batch's writes, which take some work to make. */
+  public List<TableWrites> write(Batch batch) throws SQLException {
+    for (Batch.EarlyFragment ahead : batch.fragments()) {
+      ValueFragment fragment = ahead.fragment();
+      pipeline.add(
+          FragmentTable.INSERT,
+          fragment.name(),
+          fragment.offset(),
+          fragment.bytes(),
+          ahead.until().bits());
+    }
+    List<TableWrites> all = batch.writes();
+    List<BulkInsert> bulkInserts = new ArrayList<>();
+    for (TableWrites writes : all) {
+      TableStatements statements = statementsOf(writes.table());
+      statements.add(Kind.PASSING, writes.passing());
+      statements.add(
+          writes.table().isKeyless() ? Kind.DELETE_KEYLESS : Kind.DELETE, writes.deleted());
+      statements.add(Kind.UPDATE, writes.updated());
+      if (BulkInsert.isWorthwhile(writes.inserted())) {
+        bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
+      } else {
+        statements.add(Kind.INSERT, writes.inserted());
+      }
+    }
+    for (BulkInsert insert : bulkInserts) {
+      pipeline.flush();
+      insert.run(session);
+    }
+    return all;
+  }
+
+  public void handOver(StagedChanges.HandOver step) throws SQLException {
+    statementsOf(step.table()).handOver(step);
+  }
+
+  /** Frees the statements on a session that goes on without this writer. */
+  public void close() {
+    tables.values().forEach(TableStatements::close);
+    tables.clear();
+  }
+
+  private TableStatements statementsOf(Table table) throws SQLException {
+    TableStatements statements = tables.get(table.id());
+    while (statements == null || hasLostColumns(statements)) {
+      if (statements != null) {
+        statements.close();
+      }
+      statements = new TableStatements(session, pipeline, table);
+      tables.put(table.id(), statements);
+    }
+    return statements;
+  }
+
+  /** The collector may drop a parked column at any time, but not while we have this lock. */
+  private boolean hasLostColumns(TableStatements statements) throws SQLException {
+    if (statements.parked().isEmpty()) {
+      return false;
+    }
+    pipeline.flush();
+    session.execute("LOCK " + statements.layout().current() + " IN ROW EXCLUSIVE MODE");
+    return !statements.layout().parkedColumns(session).equals(statements.parked());
+  }
+}
