@@ -23,12 +23,14 @@ public sealed interface CopyAction extends Action {
   /**
    * In one synchronous commit: raise the term that the copy has stored to this gate's, and raise
    * its consistent LSN as proposed, but only if the stored term was not higher and the proposal's
-   * conditions hold. A single server whose site waits for closed tables does not show that LSN to
-   * readers yet. Answered by {@link CopyEvent.Published}.
+   * conditions hold. A single server whose site waits for closed tables withholds that LSN from
+   * readers. Answered by {@link CopyEvent.Published}.
    *
    * @param withCursors whether to return the channels' queue positions too, which costs more
+   * @param reveal whether that server is to show the LSN in the same commit after all. It does so
+   *     only if its catalog there and its quarantined relations are as the session last reported.
    */
-  record Publish(String copy, PublishProposal proposal, boolean withCursors)
+  record Publish(String copy, PublishProposal proposal, boolean withCursors, boolean reveal)
       implements CopyAction {}
 
   /**

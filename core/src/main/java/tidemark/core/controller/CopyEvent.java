@@ -36,8 +36,11 @@ public sealed interface CopyEvent extends Event {
   /**
    * {@code consistent} is how far all its channels are durably applied, whether or not the proposal
    * was accepted.
+   *
+   * @param shown what the server's readers see, which is less if it withholds LSNs
    */
-  record Published(String copy, TimedLsn consistent, Optional<QueueCursors> cursors)
+  record Published(
+      String copy, TimedLsn consistent, Optional<QueueCursors> cursors, TimedLsn shown)
       implements Answer {}
 
   /** Readers now see this LSN. */

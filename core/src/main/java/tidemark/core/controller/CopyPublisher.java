@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import tidemark.core.publish.PublishProposal;
 import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.Invariant;
@@ -39,6 +40,9 @@ final class CopyPublisher {
 
   /** What this session last asked a single server to reveal. */
   private Optional<TimedLsn> revealed = Optional.empty();
+
+  /** The LSN that the unanswered {@link CopyAction.Publish} may reveal. */
+  private Optional<TimedLsn> revealing = Optional.empty();
 
   /** Whether the workers have reported since the last proposal. */
   private boolean newProgress;
@@ -119,11 +123,22 @@ final class CopyPublisher {
     newProgress = false;
     if (withCursors || (mayBeDue && copy.isPublishDue())) {
       cursorsNanos = withCursors ? step.now() : cursorsNanos;
-      return Optional.of(new CopyAction.Publish(name, copy.propose(), withCursors));
+      PublishProposal proposal = copy.propose();
+      revealing = Optional.of(proposal.to()).filter(this::mayRevealAtOnce);
+      return Optional.of(
+          new CopyAction.Publish(name, proposal, withCursors, revealing.isPresent()));
     }
     return step.since(lastActionNanos) >= PING_NANOS
         ? Optional.of(new CopyAction.Ping(name))
         : Optional.empty();
+  }
+
+  /** Whether the LSN would be revealed next, unless the server has news of closed tables. */
+  private boolean mayRevealAtOnce(TimedLsn lsn) {
+    return withholds()
+        && recovery.isEmpty()
+        && site.consistent().covers(copy.consistent())
+        && site.publishable(lsn).equals(lsn);
   }
 
   /** The server refuses to reveal more while its apply nodes do not allow publishing. */
@@ -159,6 +174,11 @@ final class CopyPublisher {
   }
 
   private void answered(CopyEvent.Answer answer, Step step) {
+    // Without an answer the LSN counts as shown. One that was withheld must not count: a table may
+    // be closed there, and the server could then not reopen after a restart.
+    revealing
+        .map(lsn -> answer instanceof CopyEvent.Published published ? published.shown() : lsn)
+        .ifPresent(site::proposedToReaders);
     if (answer instanceof CopyEvent.Failed failed) {
       sessionEnded(failed.reason(), step);
     } else if (answer instanceof CopyEvent.FoundEmpty empty) {
@@ -176,6 +196,7 @@ final class CopyPublisher {
       copy.watchdog().answered(step.now());
       succeeded(answer, step);
     }
+    revealing = Optional.empty();
   }
 
   private void setPromoted(boolean promoted, Step step) {
@@ -195,6 +216,10 @@ final class CopyPublisher {
       copy.published(published.consistent(), step.now());
       if (moved) {
         consistentLsnMoved(step);
+      }
+      if (revealing.isPresent() && published.shown().equals(published.consistent())) {
+        revealed = Optional.of(published.shown());
+        site.published(published.shown(), step);
       }
     } else if (answer instanceof CopyEvent.Connected found) {
       sessionBegan(found, step);

@@ -168,7 +168,7 @@ class RecoveryTargetTest {
 
   private List<Action> publish(long lsn) {
     applied(lsn);
-    return post(new CopyEvent.Published(COPY, at(lsn), Optional.empty()));
+    return post(new CopyEvent.Published(COPY, at(lsn), Optional.empty(), TimedLsn.ZERO));
   }
 
   private List<Action> post(Event event) {

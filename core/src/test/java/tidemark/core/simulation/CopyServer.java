@@ -213,6 +213,10 @@ final class CopyServer extends Server {
 
   /** {@code publish.sql}. Returns how far all channels are durably applied. */
   TimedLsn publish(PublishProposal proposal, int term) {
+    return publish(proposal, term, false);
+  }
+
+  TimedLsn publish(PublishProposal proposal, int term, boolean reveal) {
     require(isAttached(), "the copy is being built anew");
     require(
         site.withholds()
@@ -230,7 +234,9 @@ final class CopyServer extends Server {
     disk.begin();
     disk.put(numbers, Column.TERM, Math.max(term, number(Column.TERM)));
     disk.put(lsns, Column.DURABLE, next);
-    if (!site.withholds()) {
+    boolean revealed = reveal && holds && next.lsn().equals(proposal.to().lsn());
+    world.reachIf(revealed, Rare.REVEALED_AS_PUBLISHED);
+    if (!site.withholds() || revealed) {
       disk.put(lsns, Column.CONSISTENT, next);
     }
     if (!site.waitsForClosedTables()) {

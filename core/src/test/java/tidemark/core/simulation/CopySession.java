@@ -107,10 +107,14 @@ final class CopySession {
   }
 
   private List<CopyEvent> publish(CopyAction.Publish step) {
-    TimedLsn consistent = copy.publish(step.proposal(), gate.term().number());
+    boolean reveal =
+        step.reveal()
+            && (copy.stage().catalogAt(step.proposal().to().lsn()).number() == catalogNumber
+                || gate.cluster.sabotage() == Sabotage.REVEALS_ANY_CATALOG);
+    TimedLsn consistent = copy.publish(step.proposal(), gate.term().number(), reveal);
     return withCatalogs(
         new CopyEvent.Published(
-            name, consistent, step.withCursors() ? Optional.of(copy.cursors()) : Optional.empty()));
+            name, consistent, step.withCursors() ? Optional.of(copy.cursors()) : Optional.empty(), copy.consistent()));
   }
 
   /**

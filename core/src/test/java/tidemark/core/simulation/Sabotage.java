@@ -59,6 +59,8 @@ enum Sabotage {
   NO_REBUILD,
   /** A closed table shows the rows that it happens to have. */
   CLOSED_TABLE_ANSWERS,
+  /** A server that waits shows an LSN as it publishes it, though the catalog there is news. */
+  REVEALS_ANY_CATALOG,
   /** A resync takes its snapshot to have all the changes that were deferred. */
   RESYNC_REPLAYS_NOTHING,
   /** A resync reopens its table before the queues hold its rows. */

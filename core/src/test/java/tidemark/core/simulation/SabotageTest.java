@@ -38,6 +38,7 @@ class SabotageTest {
         arguments(Sabotage.NO_THROTTLE, Throttles.class, PIPELINE),
         arguments(Sabotage.CURSORS_NEVER_READ, CatchesUp.class, PIPELINE),
         arguments(Sabotage.CLOSED_TABLE_ANSWERS, ClosedTables.class, PIPELINE),
+        arguments(Sabotage.REVEALS_ANY_CATALOG, ClosedTables.class, PIPELINE),
         arguments(Sabotage.RESYNC_REPLAYS_NOTHING, ClosedTables.class, PIPELINE),
         arguments(Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE, ClosedTables.class, PIPELINE),
         arguments(Sabotage.MESSAGES_NAME_NO_SAVEPOINT, DurableOnce.class, SAVEPOINTS),

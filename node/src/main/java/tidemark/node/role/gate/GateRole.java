@@ -207,7 +207,7 @@ public final class GateRole {
                 config.site(copy.site()),
                 copy.shard().channels(setup.channels()),
                 unused -> {})
-            .checkpoint(PublishProposal.NONE);
+            .checkpoint(PublishProposal.NONE, false);
       } catch (SQLException | CopyNotBuiltException | ProblemException e) {
         // That is for the gate that leads to report.
       }

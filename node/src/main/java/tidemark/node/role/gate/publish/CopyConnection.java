@@ -181,7 +181,7 @@ public final class CopyConnection {
                   new CopyEvent.ViewsRead(
                       name, new ShardViews(marker.name(), marker.fingerprint()))));
     }
-    PublishSession.Checkpoint first = session.checkpoint(PublishProposal.NONE);
+    PublishSession.Checkpoint first = session.checkpoint(PublishProposal.NONE, false);
     if (!first.consistent().lsn().covers(highest)) {
       // It has gone back with no restart, as a machine does that is restored with its memory.
       session.unmarkCurrent();
@@ -229,11 +229,12 @@ public final class CopyConnection {
 
   private CopyEvent.Answer run(CopyAction action, PublishSession session) throws SQLException {
     if (action instanceof CopyAction.Publish publish && publish.withCursors()) {
-      PublishSession.Checkpoint checkpoint = session.checkpoint(publish.proposal());
+      PublishSession.Checkpoint checkpoint = session.checkpoint(publish.proposal(), publish.reveal());
       return new CopyEvent.Published(
-          name, checkpoint.consistent(), Optional.of(checkpoint.cursors()));
+          name, checkpoint.consistent(), Optional.of(checkpoint.cursors()), session.shown());
     } else if (action instanceof CopyAction.Publish publish) {
-      return new CopyEvent.Published(name, session.publish(publish.proposal()), Optional.empty());
+      TimedLsn consistent = session.publish(publish.proposal(), publish.reveal());
+      return new CopyEvent.Published(name, consistent, Optional.empty(), session.shown());
     } else if (action instanceof CopyAction.Reveal reveal) {
       return new CopyEvent.Revealed(name, session.reveal(reveal.lsn()));
     } else if (action instanceof CopyAction.Fence fence) {

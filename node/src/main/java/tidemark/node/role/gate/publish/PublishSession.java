@@ -70,6 +70,7 @@ public final class PublishSession {
   private int gateTerm;
   private boolean needsPermission;
   private long catalogNumber = -1;
+  private TimedLsn shown = TimedLsn.ZERO;
   private Lsn lastWhole = Lsn.ZERO;
   private long quarantineFingerprint = Long.MIN_VALUE;
   private List<QuarantinedRelation> quarantined = List.of();
@@ -197,20 +198,30 @@ public final class PublishSession {
 
   /** Returns how far all channels are durably applied. */
   public TimedLsn publish(PublishProposal proposal) throws SQLException {
+    return publish(proposal, false);
+  }
+
+  /** See {@link tidemark.core.controller.CopyAction.Publish}. */
+  TimedLsn publish(PublishProposal proposal, boolean reveal) throws SQLException {
     return session
-        .first(PUBLISH, this::published, parameters(proposal))
+        .first(PUBLISH, this::published, parameters(proposal, reveal))
         .orElseThrow(PublishSession::unpublishable);
   }
 
   /** Publishes, and also returns the cursors, which costs more with many channels. */
-  public Checkpoint checkpoint(PublishProposal proposal) throws SQLException {
+  public Checkpoint checkpoint(PublishProposal proposal, boolean reveal) throws SQLException {
     return session
         .first(
             CHECKPOINT,
             row ->
-                new Checkpoint(published(row), new QueueCursors(numbers(row, 6), numbers(row, 7))),
-            parameters(proposal, channels, channels))
+                new Checkpoint(published(row), new QueueCursors(numbers(row, 8), numbers(row, 9))),
+            parameters(proposal, reveal, channels, channels))
         .orElseThrow(PublishSession::unpublishable);
+  }
+
+  /** What the server showed its readers after the last proposal. */
+  TimedLsn shown() {
+    return shown;
   }
 
   /** {@code listener} is told of a change before any LSN that it affects is returned. */
@@ -346,7 +357,7 @@ public final class PublishSession {
     return site.heads().isEmpty() ? "tidemark.serving" : "tidemark_data.shard_is_current";
   }
 
-  private Object[] parameters(PublishProposal proposal, Object... more) {
+  private Object[] parameters(PublishProposal proposal, boolean reveal, Object... more) {
     List<PublishProposal.Demand> demands = proposal.demands();
     return Stream.concat(
             Stream.of(
@@ -358,6 +369,9 @@ public final class PublishSession {
                 gateTerm,
                 queues,
                 !needsPermission,
+                reveal,
+                catalogNumber,
+                quarantineFingerprint,
                 demands.stream().mapToInt(PublishProposal.Demand::channel).toArray(),
                 demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
             Arrays.stream(more))
@@ -372,6 +386,7 @@ public final class PublishSession {
           "40001");
     }
     TimedLsn consistent = Session.timedLsn(row);
+    shown = new TimedLsn(new Lsn(row.getLong("shown_lsn")), row.getLong("shown_micros"));
     boolean catalogChanged = row.getLong(3) != catalogNumber;
     boolean quarantineChanged = row.getLong("quarantine") != quarantineFingerprint;
     catalogNumber = row.getLong(3);
@@ -400,9 +415,9 @@ public final class PublishSession {
     }
     if (markerListener.isPresent() && (catalogChanged || quarantineChanged)) {
       // A waiting site has no views after its last whole LSN, and a new copy none before its floor.
-      TimedLsn shown =
+      TimedLsn viewed =
           site.waitsForClosedTables() ? catalogVersions.lastWhole(consistent) : consistent;
-      CatalogVersions.Entry held = catalogVersions.at(shown.lsn().max(floor()));
+      CatalogVersions.Entry held = catalogVersions.at(viewed.lsn().max(floor()));
       markerListener.get().accept(SchemaMarker.ensure(session, held.source(), held.since()));
     }
     return consistent;
