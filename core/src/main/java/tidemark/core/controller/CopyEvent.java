@@ -39,8 +39,7 @@ public sealed interface CopyEvent extends Event {
    *
    * @param shown what the server's readers see, which is less if it withholds LSNs
    */
-  record Published(
-      String copy, TimedLsn consistent, Optional<QueueCursors> cursors, TimedLsn shown)
+  record Published(String copy, TimedLsn consistent, Optional<QueueCursors> cursors, TimedLsn shown)
       implements Answer {}
 
   /** Readers now see this LSN. */

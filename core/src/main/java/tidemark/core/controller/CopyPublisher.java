@@ -1,10 +1,10 @@
 package tidemark.core.controller;
 
-import tidemark.core.publish.PublishProposal;
 import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.Invariant;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
 
 /**
  * Runs the gate's session with one copy. It raises the copy's consistent LSN as the workers report

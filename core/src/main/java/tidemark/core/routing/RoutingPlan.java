@@ -20,6 +20,19 @@ public record RoutingPlan(Lsn since, int channels, int shards, Map<Integer, List
   /** A table created after the plan was made is spread over this many channels of each shard. */
   private static final int SLICES_OF_A_NEWCOMER = 8;
 
+  /** A group has about this many channels of each shard. */
+  private static final int GROUP_SIZE = 5;
+
+  /**
+   * The group of neighbouring channels that this one belongs to. When tables share channels, each
+   * is planned onto the channels of one group, so that few connections write it.
+   */
+  public int groupOf(int channel) {
+    int rows = Math.max(1, channels / shards);
+    int groups = Math.max(1, rows / GROUP_SIZE);
+    return Math.min(channel / shards, rows - 1) * groups / rows;
+  }
+
   /**
    * The channel of each of the table's slices. It follows from the table alone, so that a schema
    * change needs no new plan, and everyone who reads the WAL comes to the same answer.

@@ -1,6 +1,8 @@
 package tidemark.core.routing;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,8 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 
 /**
- * Proposes a plan. Tables get channels of their own while there are enough, and share otherwise.
+ * Proposes a plan. Tables get channels of their own while there are enough. Otherwise each is
+ * spread over one {@linkplain RoutingPlan#groupOf group}, and a busy one over several.
  *
  * <p>Half of the channels follow the tables' past writes and half are spread evenly, because a
  * table that is empty today may be the busiest tomorrow.
@@ -23,11 +26,6 @@ import tidemark.core.schema.Table;
  * on shard n modulo their number, which is where a head that hashes the key will look for it.
  */
 public final class RoutingPlanner {
-  /**
-   * When tables must share channels anyway, each is still split a little, in case it becomes busy.
-   */
-  private static final int SLICES_WHEN_SHARING = 4;
-
   private final int channels;
   private final int shards;
   private final Map<String, List<Integer>> overrides;
@@ -94,38 +92,97 @@ public final class RoutingPlanner {
     }
     rest.sort(Comparator.comparing(Table::qualifiedName));
     List<Integer> pool = free.isEmpty() ? rows : List.copyOf(free);
-    int[] counts = sliceCounts(rest, pool.size());
-    int next = 0;
+    RoutingPlan plan = new RoutingPlan(since, channels, shards, slices);
+    List<List<Integer>> rowsOfTables =
+        rest.size() > pool.size() ? sharedRows(rest, groups(pool, plan)) : ownRows(rest, pool);
     for (int i = 0; i < rest.size(); i++) {
-      List<Integer> chosen = new ArrayList<>();
-      for (int count = 0; count < counts[i]; count++) {
-        int first = pool.get(next++ % pool.size()) * shards;
-        IntStream.range(first, first + shards).forEach(chosen::add);
-      }
-      boolean sliceable = PartitionHash.supports(rest.get(i));
-      slices.put(rest.get(i).id(), sliceable ? chosen : List.of(chosen.get(i % shards)));
+      List<Integer> own = rowsOfTables.get(i);
+      slices.put(
+          rest.get(i).id(),
+          PartitionHash.supports(rest.get(i))
+              ? own.stream()
+                  .flatMap(row -> IntStream.range(row * shards, (row + 1) * shards).boxed())
+                  .toList()
+              : List.of(own.get(0) * shards + i % shards));
     }
-    return new RoutingPlan(since, channels, shards, slices);
+    return plan;
   }
 
-  /** Hands out one slice at a time, to the table whose slices are heaviest. */
-  private static int[] sliceCounts(List<Table> tables, int channels) {
-    boolean sharing = tables.size() > channels;
-    double writes = 1 + tables.stream().mapToDouble(Table::writes).sum();
-    int[] counts = new int[tables.size()];
-    double[] weights = new double[tables.size()];
-    for (int i = 0; i < counts.length; i++) {
-      boolean sliceable = PartitionHash.supports(tables.get(i));
-      counts[i] = sharing && sliceable ? Math.min(channels, SLICES_WHEN_SHARING) : 1;
-      weights[i] = sliceable ? 1.0 / counts.length + tables.get(i).writes() / writes : 0;
+  private List<Group> groups(List<Integer> rows, RoutingPlan plan) {
+    Map<Integer, Group> groups = new TreeMap<>();
+    for (int row : rows) {
+      groups.computeIfAbsent(plan.groupOf(row * shards), unused -> new Group()).rows.add(row);
     }
-    for (int left = sharing ? channels / 2 : channels - counts.length; left > 0; left--) {
+    return List.copyOf(groups.values());
+  }
+
+  /** The heaviest table goes first, to the groups that have the least so far. */
+  private static List<List<Integer>> sharedRows(List<Table> tables, List<Group> groups) {
+    double[] weights = weights(tables);
+    List<List<Integer>> rows = new ArrayList<>(Collections.nCopies(tables.size(), List.of()));
+    for (int i :
+        IntStream.range(0, tables.size())
+            .boxed()
+            .sorted(Comparator.comparingDouble(i -> -weights[i]))
+            .toList()) {
+      boolean sliceable = PartitionHash.supports(tables.get(i));
+      // By its past writes, no table is more than half of a group's load.
+      double pastShare = weights[i] - 1.0 / tables.size();
+      long count = sliceable ? Math.max(1, (long) Math.ceil(2 * pastShare * groups.size())) : 1;
+      List<Group> chosen =
+          groups.stream().sorted(Comparator.comparingDouble(Group::load)).limit(count).toList();
+      List<Integer> own = new ArrayList<>();
+      for (Group group : chosen) {
+        group.weight += weights[i] / chosen.size();
+        own.addAll(sliceable ? group.rows : List.of(group.nextRow()));
+      }
+      Collections.sort(own);
+      rows.set(i, own);
+    }
+    return rows;
+  }
+
+  /** Each table gets one row. The others go one at a time to the table whose rows are heaviest. */
+  private static List<List<Integer>> ownRows(List<Table> tables, List<Integer> pool) {
+    double[] weights = weights(tables);
+    int[] counts = new int[tables.size()];
+    Arrays.fill(counts, 1);
+    for (int left = pool.size() - counts.length; left > 0; left--) {
       IntStream.range(0, counts.length)
-          .filter(i -> weights[i] > 0 && counts[i] < channels)
+          .filter(i -> PartitionHash.supports(tables.get(i)))
           .boxed()
           .max(Comparator.comparingDouble(i -> weights[i] / counts[i]))
           .ifPresent(heaviest -> counts[heaviest]++);
     }
-    return counts;
+    List<List<Integer>> rows = new ArrayList<>();
+    int next = 0;
+    for (int count : counts) {
+      rows.add(pool.subList(next, next + count));
+      next += count;
+    }
+    return rows;
+  }
+
+  private static double[] weights(List<Table> tables) {
+    double writes = 1 + tables.stream().mapToDouble(Table::writes).sum();
+    return tables.stream()
+        .mapToDouble(table -> 1.0 / tables.size() + table.writes() / writes)
+        .toArray();
+  }
+
+  /** The rows of one group of channels, and the weight of the tables that it has been given. */
+  private static final class Group {
+    final List<Integer> rows = new ArrayList<>();
+    double weight;
+    private int unsliced;
+
+    double load() {
+      return weight / rows.size();
+    }
+
+    /** The row for a table that cannot be sliced. */
+    int nextRow() {
+      return rows.get(unsliced++ % rows.size());
+    }
   }
 }

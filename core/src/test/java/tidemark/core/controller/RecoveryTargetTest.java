@@ -168,7 +168,7 @@ class RecoveryTargetTest {
 
   private List<Action> publish(long lsn) {
     applied(lsn);
-    return post(new CopyEvent.Published(COPY, at(lsn), Optional.empty(), TimedLsn.ZERO));
+    return post(new CopyEvent.Published(COPY, at(lsn), Optional.empty(), at(0)));
   }
 
   private List<Action> post(Event event) {

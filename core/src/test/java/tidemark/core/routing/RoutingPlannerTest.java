@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Problem;
@@ -33,6 +34,29 @@ class RoutingPlannerTest {
     assertThat(plan(3, Map.of(), tables).slices().values())
         .hasSize(50)
         .allSatisfy(slices -> assertThat(slices).containsExactlyInAnyOrder(0, 1, 2));
+  }
+
+  @Test
+  void eachOfManyTablesStaysInOneGroupUnlessItIsBusy() {
+    Table[] tables =
+        IntStream.rangeClosed(1, 401)
+            .mapToObj(id -> table(id, BIGINT, id == 1 ? 9000 : 0))
+            .toArray(Table[]::new);
+    RoutingPlan plan = plan(40, Map.of(), tables);
+
+    assertThat(plan.slices().remove(1)).hasSize(40);
+    assertThat(
+            plan.slices().values().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        slices -> slices.stream().map(plan::groupOf).toList(),
+                        Collectors.counting())))
+        .hasSize(8)
+        .allSatisfy(
+            (groups, count) -> {
+              assertThat(groups).hasSize(5).containsOnly(groups.get(0));
+              assertThat(count).isEqualTo(50);
+            });
   }
 
   @Test

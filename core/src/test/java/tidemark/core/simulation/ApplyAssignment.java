@@ -1,10 +1,9 @@
 package tidemark.core.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
@@ -26,38 +25,64 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.quarantine.TableFailureException;
+import tidemark.core.schedule.ScheduledChannel;
+import tidemark.core.schedule.Scheduler;
+import tidemark.core.schedule.Turn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
-/** Runs the workers of some channels of one copy. After any failure it claims them again. */
+/** Carries out the turns of a {@link Scheduler} on one copy, as {@code ApplyConnection} does. */
 final class ApplyAssignment extends Node {
   private static final int ANSWER_TIMEOUT_MILLIS = 30;
+  private static final int SHORT_LOCK_WAIT_MILLIS = 5;
+  private static final int LONG_LOCK_WAIT_MILLIS = 100;
   private static final int WATCH_MILLIS = 200;
 
-  /** A worker and the progress row that it has claimed. */
-  private final class Channel {
-    final int id;
-    final Worker worker;
-    CopyServer.ProgressRow row;
-    Optional<Long> answerDue = Optional.empty();
+  private static final class Channel extends ScheduledChannel<Transaction> {
     Optional<MovedRowWait> rowWait = Optional.empty();
     boolean lacksFrames;
 
     Channel(int id) {
-      this.id = id;
-      row = copy.claim(id, epoch);
-      commits = world.nextId();
-      worker = new Worker(id, row.progress());
+      super(id);
     }
   }
 
-  /**
-   * A batch, and the progress of each channel that shares it.
-   *
-   * @param found the rows as it found them, if it was written while earlier ones were uncommitted
-   */
-  private record InFlightBatch(
-      Batch batch, List<ChannelProgress> next, Optional<List<Optional<Rows.Version>>> found) {}
+  /** A batch on its way to the server, with what it does to each channel's progress row. */
+  private static final class Transaction {
+    final Batch batch;
+    final List<CopyServer.Step> steps;
+
+    /** The rows as it found them, if it was written while earlier ones were uncommitted. */
+    final Optional<List<Optional<Rows.Version>>> found;
+
+    private final List<Runnable> waiters = new ArrayList<>();
+    boolean hasEnded;
+    boolean hasCommitted;
+
+    Transaction(
+        Batch batch, List<CopyServer.Step> steps, Optional<List<Optional<Rows.Version>>> found) {
+      this.batch = batch;
+      this.steps = steps;
+      this.found = found;
+    }
+
+    /** Only the first call counts. */
+    void end(boolean committed) {
+      if (!hasEnded) {
+        hasEnded = true;
+        hasCommitted = committed;
+        waiters.forEach(Runnable::run);
+      }
+    }
+
+    void onceEnded(Runnable waiter) {
+      if (hasEnded) {
+        waiter.run();
+      } else {
+        waiters.add(waiter);
+      }
+    }
+  }
 
   /** The copy's staged data. A moved row may also be fetched from any copy of another shard. */
   private final class Staging implements StagedChanges {
@@ -90,7 +115,8 @@ final class ApplyAssignment extends Node {
 
   private final CopyServer copy;
   private final Runnable progressed;
-  private final Map<Integer, Channel> channels = new TreeMap<>();
+  private List<Channel> channels = List.of();
+  private Scheduler<Channel> scheduler;
   private AssignmentLimit latest;
   private Optional<AssignmentProgress> reported = Optional.empty();
 
@@ -108,6 +134,7 @@ final class ApplyAssignment extends Node {
 
   private int rests;
   private boolean resting;
+  private boolean dispatching;
   private boolean metLostRow;
 
   ApplyAssignment(ApplyNode node, AssignmentLimit first, Runnable progressed) {
@@ -147,23 +174,22 @@ final class ApplyAssignment extends Node {
   }
 
   private void work() {
-    channels.values().removeIf(own -> own.answerDue.filter(due -> due < world.now()).isPresent());
-    boolean connected = copy.answers(cluster.network(), host) && connect();
-    List<Channel> sharing = new ArrayList<>();
-    for (Channel own : connected ? List.copyOf(channels.values()) : List.<Channel>of()) {
-      if (isReady(own)) {
-        sharing.add(own);
-      }
-      if (!sharing.isEmpty() && world.percent(40)) {
-        apply(List.copyOf(sharing));
-        sharing.clear();
-      }
+    if (dispatching) {
+      return;
     }
-    if (!sharing.isEmpty()) {
-      apply(sharing);
+    boolean connected = copy.answers(cluster.network(), host) && connect();
+    if (session != 0) {
+      scheduler.setApplyLimit(latest.cappedAt(ceiling));
+    }
+    dispatching = connected;
+    while (dispatching) {
+      List<Turn<Channel>> turns = scheduler.dispatch(nanos());
+      turns.stream().filter(this::isOfThisSession).forEachOrdered(this::take);
+      dispatching = session != 0 && !turns.isEmpty();
     }
     report();
-    if (!resting && (!connected || isBusy())) {
+    // It polls less often than the scheduler would, to keep a long wait cheap.
+    if (!resting && (!connected || session == 0 || scheduler.nanosUntilDue() < Long.MAX_VALUE)) {
       resting = true;
       after(
           world.between(1, TICK_MILLIS) + Math.min(100, rests++),
@@ -174,26 +200,23 @@ final class ApplyAssignment extends Node {
     }
   }
 
-  /** Returns whether it has a session, and a claim on each of its channels. */
+  /** Returns whether it has a session. */
   private boolean connect() {
-    if (session != 0 && session != copy.sessions()) {
-      return false; // Until it notices, it goes on reporting commits that the server may have lost.
-    } else if (session == 0) {
-      if (!copy.isAttached()) {
-        return false;
-      }
-      found = copy.durable();
-      ceiling = trustsAnyLimit() ? TimedLsn.MAX : cluster.scenario().skew().limit(found);
-      session = copy.sessions();
-      epoch = latest.assignment().epoch();
-    }
-    try {
-      latest.assignment().channels().forEach(id -> channels.computeIfAbsent(id, Channel::new));
-      return true;
-    } catch (Server.StatementFailure e) {
-      disconnect();
+    if (session != 0) {
+      // Until it notices a restart, it goes on reporting commits that the server may have lost.
+      return session == copy.sessions();
+    } else if (!copy.isAttached()) {
       return false;
     }
+    found = copy.durable();
+    ceiling = trustsAnyLimit() ? TimedLsn.MAX : cluster.scenario().skew().limit(found);
+    session = copy.sessions();
+    epoch = latest.assignment().epoch();
+    channels = latest.assignment().channels().stream().map(Channel::new).toList();
+    scheduler =
+        new Scheduler<>(channels, id -> id / 2, world.oneOf(1, 3, 6, 9), Duration.ZERO, nanos());
+    scheduler.setTables(world.oneOf(Scenario.TABLES, 1000));
+    return true;
   }
 
   private boolean trustsAnyLimit() {
@@ -204,22 +227,19 @@ final class ApplyAssignment extends Node {
 
   private void disconnect() {
     session = 0;
-    channels.clear();
+    channels = List.of();
   }
 
-  private boolean isBusy() {
-    return channels.size() < latest.assignment().channels().size()
-        || channels.values().stream()
-            .anyMatch(own -> own.answerDue.isPresent() || own.worker.hasWork(limitOf(own)));
+  private boolean isOfThisSession(Turn<Channel> turn) {
+    return channels.contains(turn.channels().get(0));
   }
 
   private void report() {
     List<ResolvedLsn> resolved = new ArrayList<>();
     List<ChannelProblem> problems = new ArrayList<>();
-    for (int id : latest.assignment().channels()) {
-      Optional<Channel> own = Optional.ofNullable(channels.get(id));
-      resolved.add(own.map(this::resolved).orElse(ResolvedLsn.NONE));
-      own.flatMap(this::problem).ifPresent(kind -> problems.add(new ChannelProblem(id, kind, "")));
+    for (Channel own : channels) {
+      resolved.add(own.resolved());
+      problem(own).ifPresent(kind -> problems.add(new ChannelProblem(own.id, kind, "")));
     }
     Optional<AssignmentProgress> now =
         Optional.of(
@@ -232,15 +252,8 @@ final class ApplyAssignment extends Node {
     }
   }
 
-  private ResolvedLsn resolved(Channel own) {
-    ChannelProgress stored = own.row.progress();
-    return own.answerDue.isEmpty()
-        ? own.worker.advanceWithoutWriting(limitOf(own))
-        : new ResolvedLsn(stored.resolved(), stored.applied().lsn());
-  }
-
   private Optional<ChannelProblem.Kind> problem(Channel own) {
-    if (own.lacksFrames || (copy.isStalled(own.id) && own.worker.hasWork(limitOf(own)))) {
+    if (own.lacksFrames || (copy.isStalled(own.id) && own.consecutiveFailures() > 0)) {
       return Optional.of(ChannelProblem.Kind.OTHER);
     } else if (own.rowWait.filter(wait -> wait.isLong(nanos())).isPresent()) {
       cluster.trimming().awaitedRow(copy);
@@ -249,45 +262,149 @@ final class ApplyAssignment extends Node {
     return Optional.empty();
   }
 
-  private boolean isReady(Channel own) {
-    return own.answerDue.isEmpty() && !copy.isStalled(own.id) && own.worker.hasWork(limitOf(own));
+  private static ApplyLimit limitOf(Channel own) {
+    return own.limitAndEnd().applyLimit();
   }
 
-  private ApplyLimit limitOf(Channel own) {
-    int index = latest.assignment().channels().indexOf(own.id);
-    return new ApplyLimit(
-        latest.gate(), latest.limit().floor(ceiling), latest.ends().get(index).tail());
+  /** The channel's progress row as its next batch expects it. */
+  private CopyServer.ProgressRow rowOf(Channel own) {
+    return new CopyServer.ProgressRow(epoch, own.commits(), own.progress());
   }
 
-  private void apply(List<Channel> sharing) {
+  /** Whether no other worker has claimed the channel since. */
+  private boolean holds(Channel own) {
+    return copy.holds(own.id, rowOf(own))
+        || own.pipelined().stream().anyMatch(each -> copy.holds(own.id, each.steps.get(0).seen()));
+  }
+
+  private void take(Turn<Channel> turn) {
+    List<Channel> sharing = turn.channels();
+    if (sharing.stream().anyMatch(own -> copy.isStalled(own.id))) {
+      world.reachIf(sharing.size() > 1, Rare.STALL_SPLIT_A_TURN);
+      after(turn.longLockWait() ? LONG_LOCK_WAIT_MILLIS : SHORT_LOCK_WAIT_MILLIS, () -> fail(turn));
+      return;
+    } else if (!claim(sharing)) {
+      disconnect();
+      return;
+    }
     world.reachIf(sharing.size() > 1, Rare.BATCH_SHARED);
-    List<InFlightBatch> batches = new ArrayList<>();
+    Transaction transaction;
     try {
-      do {
-        batches.add(fill(sharing, batches));
-      } while (sharing.size() == 1 && sharing.get(0).worker.mayFillAhead() && world.percent(70));
+      transaction = fill(sharing);
     } catch (ProblemException | IllegalStateException e) {
-      if (sharing.stream().allMatch(own -> copy.holds(own.id, own.row))) {
+      if (sharing.stream().allMatch(this::holds)) {
         quarantineOrThrow(e);
       }
       // A zombie reads staged data and a catalog that are ahead of it, and can make no sense of
       // them.
-      channels.values().removeAll(sharing);
+      after(1, () -> fail(turn));
       return;
     }
-    boolean inVain = isInVain(sharing, batches);
-    if (sharing.stream().anyMatch(this::givesUpRow)) {
-      channels.values().removeAll(sharing);
-    } else if (!inVain) {
-      send(sharing, batches);
+    scheduler.boundFrames(turn, nanos());
+    boolean inVain = isInVain(sharing, transaction);
+    if (sharing.stream().anyMatch(own -> givesUpRow(own) || (own.lacksFrames && !holds(own)))) {
+      after(1, () -> fail(turn));
+    } else if (inVain) {
+      sharing.forEach(own -> own.awaitOthers(nanos()));
+      finish(turn, 0);
+    } else {
+      commit(turn, transaction);
+    }
+  }
+
+  /** Returns false if another node has taken the channels over. */
+  private boolean claim(List<Channel> sharing) {
+    try {
+      for (Channel own : sharing) {
+        if (!own.isClaimed()) {
+          CopyServer.ProgressRow row = copy.claim(own.id, epoch);
+          own.claimed(new Worker(own.id, row.progress()), row.progress(), row.commits());
+          own.lacksFrames = false;
+          own.rowWait = Optional.empty();
+          commits = world.nextId();
+        }
+      }
+      return true;
+    } catch (Server.StatementFailure e) {
+      return false;
+    }
+  }
+
+  private void commit(Turn<Channel> turn, Transaction transaction) {
+    Channel first = turn.channels().get(0);
+    int tables = transaction.batch.firstCommits().size();
+    List<Transaction> earlier = first.pipelined();
+    if (turn.channels().size() == 1 && first.mayPipeline() && !hasFailed(earlier)) {
+      first.pipeline(transaction.batch, transaction.steps.get(0).next(), transaction);
+      scheduler.releaseChannels(turn, tables);
+      transaction.onceEnded(() -> releaseConnection(turn));
+    } else {
+      transaction.onceEnded(() -> ended(turn, transaction, tables));
+    }
+    if (earlier.isEmpty()) {
+      send(transaction);
+      return;
+    }
+    Transaction previous = earlier.get(earlier.size() - 1);
+    previous.onceEnded(
+        () -> {
+          if (previous.hasCommitted && isOfThisSession(turn)) {
+            send(transaction);
+          } else {
+            transaction.end(false);
+          }
+        });
+  }
+
+  private static boolean hasFailed(List<Transaction> pipelined) {
+    return pipelined.stream().anyMatch(each -> each.hasEnded && !each.hasCommitted);
+  }
+
+  private void collectPipelined(Channel own) {
+    while (!own.pipelined().isEmpty() && own.pipelined().get(0).hasCommitted) {
+      own.oldestPipelinedCommitted();
+      commits = world.nextId();
+    }
+  }
+
+  private void ended(Turn<Channel> turn, Transaction transaction, int tables) {
+    if (!transaction.hasCommitted) {
+      fail(turn);
+    } else if (isOfThisSession(turn)) {
+      collectPipelined(turn.channels().get(0));
+      for (int i = 0; i < transaction.steps.size(); i++) {
+        turn.channels().get(i).committed(transaction.steps.get(i).next());
+      }
+      commits = world.nextId();
+      rests = 0;
+      finish(turn, tables);
+    }
+  }
+
+  private void fail(Turn<Channel> turn) {
+    if (isOfThisSession(turn)) {
+      turn.channels().forEach(Channel::failed);
+      finish(turn, 0);
+    }
+  }
+
+  private void finish(Turn<Channel> turn, int tables) {
+    scheduler.releaseChannels(turn, tables);
+    releaseConnection(turn);
+  }
+
+  private void releaseConnection(Turn<Channel> turn) {
+    if (isOfThisSession(turn)) {
+      scheduler.releaseConnection(turn);
+      work();
     }
   }
 
   /** As {@code ApplySession.inquire}. Returns whether it has closed the awaited row's table. */
   private boolean givesUpRow(Channel own) {
-    Optional<AwaitedRow> row = own.worker.awaited();
+    Optional<AwaitedRow> row = own.worker().awaited();
     if (row.isEmpty()
-        || !copy.holds(own.id, own.row)
+        || !copy.holds(own.id, rowOf(own))
         || own.rowWait.filter(wait -> wait.takeInquiry(nanos())).isEmpty()) {
       return false;
     }
@@ -296,7 +413,7 @@ final class ApplyAssignment extends Node {
         outlook != AwaitedRow.Outlook.LOST || cluster.hasDroppedRowOf(row.get().commit()),
         ClosedTables.class,
         () -> "%s takes %s for lost, and no fault has dropped it".formatted(copy, row.get()));
-    copy.stage().await(own.id, own.row.commits(), row.get());
+    copy.stage().await(own.id, own.commits(), row.get());
     boolean givesUp = own.rowWait.orElseThrow().givesUp(outlook, nanos());
     if (givesUp) {
       world.reach(Rare.MOVED_ROW_GIVEN_UP);
@@ -341,55 +458,59 @@ final class ApplyAssignment extends Node {
   }
 
   /** Notes the channels that have to wait for others, and returns whether all do. */
-  private boolean isInVain(List<Channel> sharing, List<InFlightBatch> batches) {
-    InFlightBatch first = batches.get(0);
-    boolean all = batches.size() == 1 && first.batch().steps().isEmpty();
+  private boolean isInVain(List<Channel> sharing, Transaction transaction) {
+    boolean all = sharing.get(0).pipelined().isEmpty() && transaction.batch.steps().isEmpty();
     for (int i = 0; i < sharing.size(); i++) {
       Channel own = sharing.get(i);
-      ChannelProgress stored = own.row.progress();
-      ChannelProgress next = first.next().get(i);
+      ChannelProgress stored = own.progress();
+      ChannelProgress next = transaction.steps.get(i).next();
       boolean same = next.ordinal() == stored.ordinal() && next.cursor().equals(stored.cursor());
       boolean awaitsRow =
           same
-              && !first.batch().isFull()
-              && !own.worker.isAtBarrier()
-              && !own.worker.needsFrames()
-              && own.worker.hasWork(limitOf(own));
+              && !transaction.batch.isFull()
+              && !own.worker().isAtBarrier()
+              && !own.worker().needsFrames()
+              && own.worker().hasWork(limitOf(own));
       own.rowWait =
           awaitsRow
               ? own.rowWait.or(() -> Optional.of(new MovedRowWait(nanos())))
               : Optional.empty();
-      own.worker
+      own.worker()
           .awaited()
           .filter(row -> awaitsRow)
           .filter(row -> copy.site.copies.stream().anyMatch(each -> each.stage().hasDropped(row)))
           .ifPresent(row -> cluster.rebuildsEnd().awaitsDroppedRow(copy, row.commit()));
       all &= same;
-      if (!copy.holds(own.id, own.row)) {
+      if (!holds(own)) {
         return false; // Its commit will tell it so.
       }
     }
     return all;
   }
 
-  private InFlightBatch fill(List<Channel> sharing, List<InFlightBatch> uncommitted) {
+  private Transaction fill(List<Channel> sharing) {
+    Channel first = sharing.get(0);
+    collectPipelined(first);
     Catalog catalog = copy.stage().catalogAt(Lsn.MAX).catalog();
     Batch batch =
         new Batch(catalog, catalog.tablesById(), copy.stage().quarantined(), batchLimit());
-    List<ChannelProgress> next = new ArrayList<>();
+    List<CopyServer.Step> steps = new ArrayList<>();
     for (Channel own : sharing) {
       read(own);
-      next.add(
-          own.worker.fill(batch, limitOf(own), new Staging(), cluster.scenario().batchBytes()));
+      long effort = batch.effort();
+      ChannelProgress next =
+          own.worker().fill(batch, limitOf(own), new Staging(), cluster.scenario().batchBytes());
+      own.filled(next, batch.effort() - effort);
+      steps.add(new CopyServer.Step(own.id, rowOf(own), next));
     }
     Throttles.checkBatch(cluster, batch, sharing.size());
     boolean waits =
         cluster.sabotage() != Sabotage.WRITE_AHEAD_BLINDLY
-            && uncommitted.stream().anyMatch(earlier -> earlier.batch().sharesRowsWith(batch));
+            && !first.pipelinedWithRowsOf(batch).isEmpty();
     world.reachIf(waits, Rare.BATCH_WAITED_FOR_ITS_ROWS);
-    boolean ahead = !waits && !uncommitted.isEmpty();
-    return new InFlightBatch(
-        batch, next, ahead ? Optional.of(copy.rows().foundBy(batch.writes())) : Optional.empty());
+    boolean ahead = !waits && !first.pipelined().isEmpty();
+    return new Transaction(
+        batch, steps, ahead ? Optional.of(copy.rows().foundBy(batch.writes())) : Optional.empty());
   }
 
   /** In some scenarios a batch has one table and a few changes, so that it ends within parts. */
@@ -399,70 +520,42 @@ final class ApplyAssignment extends Node {
         : BatchLimit.NONE;
   }
 
-  /** Commits the first batch, and each of the others once the one before has been answered. */
-  private void send(List<Channel> sharing, List<InFlightBatch> batches) {
-    InFlightBatch first = batches.get(0);
-    List<CopyServer.Step> steps = new ArrayList<>();
-    for (int i = 0; i < sharing.size(); i++) {
-      steps.add(new CopyServer.Step(sharing.get(i).id, sharing.get(i).row, first.next().get(i)));
-      sharing.get(i).answerDue = Optional.of(world.now() + ANSWER_TIMEOUT_MILLIS);
-    }
+  private void send(Transaction transaction) {
     int sentIn = session;
     Network network = cluster.network();
-    Runnable answer =
-        () -> run(() -> committed(sharing, steps, batches.subList(1, batches.size())));
     Runnable statement =
         () -> {
-          if (sentIn == copy.sessions() && hasCurrentQueues() && commit(first, steps)) {
-            network.send(copy.host, host, answer);
+          if (sentIn == copy.sessions() && hasCurrentQueues() && execute(transaction)) {
+            network.send(copy.host, host, () -> run(() -> transaction.end(true)));
           }
         };
     network.send(host, copy.host, () -> copy.processor.run(statement));
+    after(ANSWER_TIMEOUT_MILLIS, () -> transaction.end(false));
   }
 
-  private boolean commit(InFlightBatch sent, List<CopyServer.Step> steps) {
-    if (sent.found().isPresent() && copy.holds(steps.get(0).channel(), steps.get(0).seen())) {
+  private boolean execute(Transaction sent) {
+    CopyServer.Step first = sent.steps.get(0);
+    if (sent.found.isPresent() && copy.holds(first.channel(), first.seen())) {
       world.reach(Rare.BATCH_WRITTEN_AHEAD);
-      boolean same = sent.found().get().equals(copy.rows().foundBy(sent.batch().writes()));
+      boolean same = sent.found.get().equals(copy.rows().foundBy(sent.batch.writes()));
       DurableOnce.require(same, "a batch", "was written ahead of a change to its rows");
     }
-    return copy.commit(sent.batch(), steps);
+    return copy.commit(sent.batch, sent.steps);
   }
 
   private void read(Channel own) {
     Queue queue = queues.of(own.id);
     boolean readsAhead = world.percent(30);
-    if (!(own.worker.needsFrames() || readsAhead) || !cluster.network().answers(host, queue.host)) {
+    if (!(own.worker().needsFrames() || readsAhead)
+        || !cluster.network().answers(host, queue.host)) {
       return;
     }
-    long from = own.worker.received().frames();
+    long from = own.worker().received().frames();
     long to = Math.min(limitOf(own).tail().frames(), from + world.oneOf(1, 3, 100));
     for (long next = from; next < to && !own.lacksFrames; next++) {
       Optional<Frame> frame = queue.read(next);
-      frame.ifPresent(own.worker::receive);
+      frame.ifPresent(own.worker()::receive);
       own.lacksFrames = frame.isEmpty();
-    }
-    if (own.lacksFrames && !copy.holds(own.id, own.row)) {
-      own.answerDue = Optional.of(world.now()); // Another worker has moved on. Claim it again.
-    }
-  }
-
-  private void committed(
-      List<Channel> sharing, List<CopyServer.Step> steps, List<InFlightBatch> rest) {
-    if (!sharing.stream().allMatch(own -> own.equals(channels.get(own.id)))) {
-      return;
-    }
-    commits = world.nextId();
-    rests = 0;
-    for (int i = 0; i < sharing.size(); i++) {
-      Channel own = sharing.get(i);
-      own.row = own.row.after(steps.get(i).next());
-      own.answerDue = Optional.empty();
-    }
-    if (!rest.isEmpty()) {
-      send(sharing, rest);
-    } else {
-      work();
     }
   }
 }

@@ -35,7 +35,8 @@ final class ControllerSabotage {
       return new Event.Tick(gate.nanos());
     } else if (sabotage == Sabotage.CURSORS_NEVER_READ
         && event instanceof CopyEvent.Published published) {
-      return new CopyEvent.Published(published.copy(), published.consistent(), Optional.empty(), published.shown());
+      return new CopyEvent.Published(
+          published.copy(), published.consistent(), Optional.empty(), published.shown());
     } else if (sabotage == Sabotage.TRIMS_FOR_THE_FIRST_COPY_ONLY
         && event instanceof CopyEvent.Published published) {
       CopyServer copy = gate.cluster.copy(published.copy());
@@ -44,7 +45,7 @@ final class ControllerSabotage {
           published.copy(),
           published.consistent(),
           published.cursors().map(own -> first.isBuilt() ? first.cursors() : own),
- published.shown());
+          published.shown());
     }
     return event;
   }

@@ -114,7 +114,10 @@ final class CopySession {
     TimedLsn consistent = copy.publish(step.proposal(), gate.term().number(), reveal);
     return withCatalogs(
         new CopyEvent.Published(
-            name, consistent, step.withCursors() ? Optional.of(copy.cursors()) : Optional.empty(), copy.consistent()));
+            name,
+            consistent,
+            step.withCursors() ? Optional.of(copy.cursors()) : Optional.empty(),
+            copy.consistent()));
   }
 
   /**

@@ -15,6 +15,7 @@ import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.schedule.Scheduler;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
@@ -52,7 +53,7 @@ final class ApplyAssignment implements AutoCloseable {
 
   private final Resources resources;
   private final Scope scope = new Scope();
-  private volatile Optional<ChannelScheduler> scheduler = Optional.empty();
+  private volatile Optional<SchedulerDriver> scheduler = Optional.empty();
   private volatile AssignmentLimit latest;
 
   /**
@@ -119,7 +120,7 @@ final class ApplyAssignment implements AutoCloseable {
     new ReceiptCheck(resources.config(), resources.setup())
         .awaitReturn(resources.admissions(), copy, backends.installation());
     TimedLsn found = backends.consistent();
-    long cacheBytes = ChannelScheduler.batchBytes(placement.channels().size()) / 2;
+    long cacheBytes = Scheduler.batchBytes(placement.channels().size()) / 2;
     List<AssignedChannel> channels =
         placement.channels().stream()
             .map(
@@ -130,9 +131,10 @@ final class ApplyAssignment implements AutoCloseable {
     if (!resources.setup().madeAt().covers(found.lsn())) {
       channels.forEach(channel -> channel.published = found.lsn());
     }
-    ChannelScheduler fresh =
-        new ChannelScheduler(
-            placement, channels, resources.progressed(), resources.config().reportInterval());
+    SchedulerDriver fresh =
+        new SchedulerDriver(
+            resources, placement, channels, () -> barriers.current().tables().size());
+    run.spawn("apply timer", fresh::runTimer);
     synchronized (this) {
       scheduler = Optional.of(fresh);
       setCeiling(resources.config().apply().skew().limit(found));
@@ -143,6 +145,7 @@ final class ApplyAssignment implements AutoCloseable {
     LockPool locks = backends.newLockPool(channels.size());
     Semaphore largeItems = LargeItemPermit.newShared();
     for (int i = 0; i < placement.connections(); i++) {
+      int number = i;
       run.spawn(
           "lane-" + i,
           () -> {
@@ -154,7 +157,7 @@ final class ApplyAssignment implements AutoCloseable {
                     largeItem,
                     problemLog);
             connections.add(applyConnection);
-            applyConnection.run(fresh);
+            applyConnection.run(fresh, number);
           });
     }
     keepWatching(backends, connections, found);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
@@ -18,6 +19,8 @@ import tidemark.core.log.Frame;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.quarantine.TableFailureException;
+import tidemark.core.schedule.ScheduledChannel.LimitAndEnd;
+import tidemark.core.schedule.Turn;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Retry;
@@ -30,16 +33,20 @@ import tidemark.node.role.apply.write.ReplicaBackends;
 
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
 final class ApplyConnection {
-  private static final long FAILURE_REST_NANOS = Duration.ofMillis(500).toNanos();
   private static final long PUSH_WAIT_NANOS = Duration.ofMillis(3).toNanos();
   private static final long SLOW_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Activity(List<AssignedChannel> channels, long sinceNanos, boolean reading) {}
 
+  /** A batch that may commit once {@code previous} has. */
+  private record PipelinedBatch(
+      Batch batch, ChannelPosition position, Future<?> previous, CompletableFuture<Void> ended) {}
+
   private final ApplySession session;
   private final LargeItemPermit largeItem;
   private final RateLimitedLog problemLog;
   private volatile Optional<Activity> activity = Optional.empty();
+  private int tablesOfTurn;
 
   ApplyConnection(ApplySession session, LargeItemPermit largeItem, RateLimitedLog problemLog) {
     this.largeItem = largeItem;
@@ -47,56 +54,56 @@ final class ApplyConnection {
     this.problemLog = problemLog;
   }
 
-  void run(ChannelScheduler scheduler) throws Exception {
+  /** Takes the turns of the connection with this number. */
+  void run(SchedulerDriver scheduler, int number) throws Exception {
     while (true) {
       session.renewIfDue();
-      ChannelScheduler.WorkUnit work = scheduler.take();
-      Optional<CommitPipeline.InFlightBatch> inFlight = Optional.empty();
+      Turn<AssignedChannel> turn = scheduler.take(number);
+      Optional<PipelinedBatch> pipelined = Optional.empty();
+      tablesOfTurn = 0;
       try {
-        inFlight = workOrContain(work);
+        pipelined = workOrContain(turn);
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
-        failed(work, e);
+        failed(turn, e);
       } finally {
-        scheduler.boundFrames(work);
+        scheduler.boundFrames(turn);
         largeItem.release();
       }
-      if (inFlight.isPresent()) {
-        scheduler.passOn(work);
-        writeBatch(inFlight.get());
+      if (pipelined.isPresent()) {
+        scheduler.passOn(turn, tablesOfTurn);
+        writeBatch(pipelined.get());
+        scheduler.finishPassedOn(turn);
       } else {
         sleep();
-        scheduler.finish(work);
+        scheduler.finish(turn, tablesOfTurn);
       }
     }
   }
 
-  private Optional<CommitPipeline.InFlightBatch> workOrContain(ChannelScheduler.WorkUnit work)
-      throws Exception {
+  private Optional<PipelinedBatch> workOrContain(Turn<AssignedChannel> turn) throws Exception {
     try {
-      return work(work);
+      return work(turn);
     } catch (TableFailureException e) {
       session.isolateFailure(e);
-      work.channels().forEach(AssignedChannel::restart);
+      turn.channels().forEach(AssignedChannel::restart);
       return Optional.empty();
     }
   }
 
   /** Returns the batch, uncommitted, if another connection may fill the next one meanwhile. */
-  private Optional<CommitPipeline.InFlightBatch> work(ChannelScheduler.WorkUnit work)
-      throws Exception {
-    List<AssignedChannel> channels = work.channels();
+  private Optional<PipelinedBatch> work(Turn<AssignedChannel> turn) throws Exception {
+    List<AssignedChannel> channels = turn.channels();
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
     if (claim(channels) && channels.size() > 1) {
       // How much work each channel has is known only now, so schedule them again.
       return Optional.empty();
     }
     // The gate may move meanwhile; what is read and what is applied must go by one apply limit.
-    List<AssignedChannel.LimitAndEnd> grants =
-        channels.stream().map(channel -> channel.limitAndEnd).toList();
+    List<LimitAndEnd> grants = channels.stream().map(AssignedChannel::limitAndEnd).toList();
     activity = Optional.of(new Activity(channels, System.nanoTime(), true));
-    boolean hasRead = read(work, grants);
+    boolean hasRead = read(turn, grants);
     hasRead |= readLargeBody(channels.get(0), grants.get(0).end());
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
 
@@ -111,17 +118,16 @@ final class ApplyConnection {
       int steps = batch.stepCount();
       long effort = batch.effort();
       ChannelProgress progress =
-          channel.worker().fill(batch, grants.get(i).applyLimit(), session, work.batchBytes());
+          channel.worker().fill(batch, grants.get(i).applyLimit(), session, turn.batchBytes());
       channel.filled(progress, batch.effort() - effort);
-      channel.crowded = batch.isFull();
       // Removing chunks that were wholly rolled back is work that the progress does not show.
-      if (!progress.equals(channel.position().progress()) || batch.stepCount() > steps) {
+      if (!progress.equals(channel.progress()) || batch.stepCount() > steps) {
         moved.put(channel, channel.position().next(progress));
         if (largeItem.isHeld()) {
           break; // The permit is for one item. The other channels get another turn.
         }
       } else if ((!hasRead || channel.worker().awaited().isPresent()) && !batch.isFull()) {
-        channel.awaitOthers();
+        channel.awaitOthers(System.nanoTime());
         Optional<AwaitedRow> overdue = channel.overdueRow();
         if (overdue.isPresent()
             && channel.givesUpRow(session.inquire(overdue.get(), channel.position()))) {
@@ -129,59 +135,62 @@ final class ApplyConnection {
         }
       }
     }
-    return commit(work, batch, moved);
+    tablesOfTurn = batch.firstCommits().size();
+    return commit(turn, batch, moved);
   }
 
   /**
    * Commits the batch. A channel with pipelined batches is scheduled alone, so only the first
    * channel can have any.
    */
-  private Optional<CommitPipeline.InFlightBatch> commit(
-      ChannelScheduler.WorkUnit work, Batch batch, Map<AssignedChannel, ChannelPosition> moved)
+  private Optional<PipelinedBatch> commit(
+      Turn<AssignedChannel> turn, Batch batch, Map<AssignedChannel, ChannelPosition> moved)
       throws Exception {
-    AssignedChannel first = work.channels().get(0);
-    CommitPipeline pipeline = first.pipeline();
-    pipeline.awaitRowsOf(batch);
-    pipeline.takeCommitted().ifPresent(first::committed);
+    AssignedChannel first = turn.channels().get(0);
+    for (Future<?> earlier : first.pipelinedWithRowsOf(batch)) {
+      earlier.get();
+    }
+    first.collectPipelined();
+    Future<?> previous = first.lastPipelined();
     if (moved.isEmpty()) {
-      pipeline.last().get();
-    } else if (work.channels().size() == 1
-        && first.consecutiveFailures == 0
-        && first.worker().mayFillAhead()) {
-      return Optional.of(pipeline.add(batch, moved.get(first)));
+      previous.get();
+    } else if (turn.channels().size() == 1 && first.mayPipeline()) {
+      CompletableFuture<Void> ended = new CompletableFuture<>();
+      first.pipeline(batch, moved.get(first).progress(), ended);
+      return Optional.of(new PipelinedBatch(batch, moved.get(first), previous, ended));
     } else {
       List<ChannelPosition> positions = List.copyOf(moved.values());
       try {
-        session.commit(batch, positions, work.longLockWait(), pipeline.last());
+        session.commit(batch, positions, turn.longLockWait(), previous);
       } catch (SQLException e) {
         // With batches still in the pipeline, fail now; this batch is analysed when it is retried
         // by itself.
         if (!Database.isRejection(e)
-            || !pipeline.isEmpty()
+            || !first.pipelined().isEmpty()
             || !session.isolateFailure(batch, positions)) {
           throw e;
         }
-        work.channels().forEach(AssignedChannel::restart);
+        turn.channels().forEach(AssignedChannel::restart);
         return Optional.empty();
       }
     }
     synchronized (this) {
       activity = Optional.empty();
-      pipeline.takeCommitted().ifPresent(first::committed);
-      moved.forEach(AssignedChannel::committed);
+      first.collectPipelined();
+      moved.forEach((channel, position) -> channel.committed(position.progress()));
     }
     return Optional.empty();
   }
 
   /** Writes a batch whose channel another connection may have by now. */
-  private void writeBatch(CommitPipeline.InFlightBatch inFlight) throws InterruptedException {
+  private void writeBatch(PipelinedBatch pipelined) throws InterruptedException {
     try {
-      session.commit(inFlight.batch(), List.of(inFlight.position()), false, inFlight.previous());
+      session.commit(pipelined.batch(), List.of(pipelined.position()), false, pipelined.previous());
       sleep();
-      inFlight.ended().complete(null);
+      pipelined.ended().complete(null);
     } catch (SQLException | ExecutionException | RuntimeException e) {
       sleep();
-      inFlight.ended().completeExceptionally(e);
+      pipelined.ended().completeExceptionally(e);
     }
   }
 
@@ -199,7 +208,8 @@ final class ApplyConnection {
     }
     if (!unclaimed.isEmpty()) {
       for (ChannelPosition stored :
-          session.claim(List.copyOf(unclaimed.keySet()), channels.get(0).consecutiveFailures > 1)) {
+          session.claim(
+              List.copyOf(unclaimed.keySet()), channels.get(0).consecutiveFailures() > 1)) {
         unclaimed.get(stored.channel()).claimed(stored);
       }
     }
@@ -210,18 +220,17 @@ final class ApplyConnection {
    * Takes the pushed frames, and reads the rest from all the queues in parallel. Returns whether
    * any frames came.
    */
-  private boolean read(ChannelScheduler.WorkUnit work, List<AssignedChannel.LimitAndEnd> grants)
-      throws Exception {
+  private boolean read(Turn<AssignedChannel> turn, List<LimitAndEnd> grants) throws Exception {
     long fedByNanos = System.nanoTime() + PUSH_WAIT_NANOS;
     Map<AssignedChannel, CompletableFuture<List<Frame>>> reads = new LinkedHashMap<>();
     for (int i = 0; i < grants.size(); i++) {
-      AssignedChannel channel = work.channels().get(i);
+      AssignedChannel channel = turn.channels().get(i);
       QueueEnd end = grants.get(i).end();
       QueueOffset received = channel.worker().received();
-      long buffered = received.bytes() - channel.position().progress().cursor().frame().bytes();
+      long buffered = received.bytes() - channel.progress().cursor().frame().bytes();
       if (received.frames() < end.tail().frames()
           && !channel.worker().isAmidBody()
-          && (buffered < work.batchBytes() / 2 || channel.worker().needsFrames())) {
+          && (buffered < turn.batchBytes() / 2 || channel.worker().needsFrames())) {
         List<Frame> fed =
             channel.frameCache.take(received.frames(), end.tail().frames(), fedByNanos);
         reads.put(
@@ -229,7 +238,7 @@ final class ApplyConnection {
             fed.isEmpty()
                 ? channel.frameCache.startRead(
                     received.frames(),
-                    channel.queue.read(received.frames(), end, work.batchBytes()))
+                    channel.queue.read(received.frames(), end, turn.batchBytes()))
                 : CompletableFuture.completedFuture(fed));
       }
     }
@@ -255,16 +264,16 @@ final class ApplyConnection {
     return worker.received().frames() > before;
   }
 
-  private void failed(ChannelScheduler.WorkUnit work, Exception failure) throws SQLException {
+  private void failed(Turn<AssignedChannel> turn, Exception failure) throws SQLException {
     Throwable cause = Retry.unwrap(failure);
     if (cause instanceof SQLException sql && Database.isUnavailable(sql)) {
       throw sql;
     }
-    work.channels().forEach(AssignedChannel::failed);
+    turn.channels().forEach(AssignedChannel::failed);
     // With several channels, the one at fault is unknown. A lock wait is reported by watch.
-    if (work.channels().size() == 1
+    if (turn.channels().size() == 1
         && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
-      AssignedChannel channel = work.channels().get(0);
+      AssignedChannel channel = turn.channels().get(0);
       ChannelProblem.Kind kind =
           cause instanceof SchemaChangeException
               ? ChannelProblem.Kind.SCHEMA_CHANGE
@@ -273,8 +282,7 @@ final class ApplyConnection {
         channel.halveBatches();
       }
       channel.setProblem(kind, Retry.reason(cause));
-      channel.backOffUntilNanos =
-          System.nanoTime() + (channel.consecutiveFailures > 1 ? FAILURE_REST_NANOS : 0);
+      channel.restAfterFailure(System.nanoTime());
       warn(channel, " cannot go on: ", kind, Retry.reason(cause));
     }
   }

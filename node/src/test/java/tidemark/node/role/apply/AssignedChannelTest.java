@@ -20,11 +20,11 @@ class AssignedChannelTest {
 
     channel.noteDelay(new Delay(ChannelProblem.Kind.OTHER, "slow", false));
     assertThat(channel.problem).isPresent();
-    channel.awaitOthers();
+    channel.awaitOthers(0);
     assertThat(channel.problem.filter(it -> it.kind() == ChannelProblem.Kind.OTHER)).isEmpty();
 
     channel.setProblem(ChannelProblem.Kind.SCHEMA_CHANGE, "rejected");
-    channel.awaitOthers();
+    channel.awaitOthers(0);
     assertThat(channel.problem).isPresent();
   }
 }

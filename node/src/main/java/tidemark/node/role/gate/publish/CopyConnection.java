@@ -15,6 +15,7 @@ import tidemark.core.controller.CopyAction;
 import tidemark.core.controller.CopyEvent;
 import tidemark.core.controller.ShardViews;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.PublishProposal;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.NodeConfig;
@@ -229,7 +230,8 @@ public final class CopyConnection {
 
   private CopyEvent.Answer run(CopyAction action, PublishSession session) throws SQLException {
     if (action instanceof CopyAction.Publish publish && publish.withCursors()) {
-      PublishSession.Checkpoint checkpoint = session.checkpoint(publish.proposal(), publish.reveal());
+      PublishSession.Checkpoint checkpoint =
+          session.checkpoint(publish.proposal(), publish.reveal());
       return new CopyEvent.Published(
           name, checkpoint.consistent(), Optional.of(checkpoint.cursors()), session.shown());
     } else if (action instanceof CopyAction.Publish publish) {

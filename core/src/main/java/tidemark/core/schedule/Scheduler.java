@@ -1,0 +1,303 @@
+package tidemark.core.schedule;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.IntUnaryOperator;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.gate.ApplyLimit;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.QueueEnd;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * Gives turns to the connections of one assignment. After any event, and after {@link
+ * #nanosUntilDue}, the caller must {@link #dispatch}.
+ */
+public final class Scheduler<C extends ScheduledChannel<?>> {
+  /** With fewer tables, plans cost little, and fewer groups mean fewer transactions. */
+  private static final int MIN_TABLES_PER_GROUP = 16;
+
+  private static final int MIN_CONNECTIONS_PER_GROUP = 3;
+  private static final long READ_AHEAD_BYTES = 48 << 20;
+  private static final long SMALLEST_BATCH_BYTES = 32 << 10;
+  private static final long LARGEST_BATCH_BYTES = 512 << 10;
+
+  private record Running(ChannelGroup<?> group, long sinceNanos, boolean hasFailed) {}
+
+  private record Candidate<C extends ScheduledChannel<?>>(
+      ChannelGroup<C> group, List<C> channels, Urgency urgency) {}
+
+  private final List<C> channels;
+  private final Map<C, Integer> places = new HashMap<>();
+  private final IntUnaryOperator plannedGroup;
+  private final int connections;
+  private final long reportIntervalNanos;
+  private final List<ChannelGroup<C>> groups = new ArrayList<>();
+
+  /** By connection. */
+  private final Map<Integer, Running> running = new HashMap<>();
+
+  /** The places of the channels whose last turn ended in the middle of a part. */
+  private final BitSet amidParts = new BitSet();
+
+  private long turns;
+  private int longLockWaits;
+
+  /** The size of the frames that all channels kept after their last turns. */
+  private long heldBytes;
+
+  private long nanosUntilDue = Long.MAX_VALUE;
+  private TimedLsn reported = TimedLsn.ZERO;
+
+  /** Since when an advance of the lowest resolved LSN has gone unreported to the gate. */
+  private OptionalLong unreportedSinceNanos = OptionalLong.empty();
+
+  /** {@code plannedGroup} is {@link tidemark.core.routing.RoutingPlan#groupOf}. */
+  public Scheduler(
+      List<C> channels,
+      IntUnaryOperator plannedGroup,
+      int connections,
+      Duration reportInterval,
+      long nowNanos) {
+    this.channels = channels;
+    this.plannedGroup = plannedGroup;
+    this.connections = connections;
+    reportIntervalNanos = reportInterval.toNanos();
+    for (C channel : channels) {
+      places.put(channel, places.size());
+      channel.restUntilNanos = nowNanos;
+    }
+    setTables(0);
+  }
+
+  /** How much each of so many channels may add to a batch. */
+  public static long batchBytes(int channels) {
+    return Math.max(
+        SMALLEST_BATCH_BYTES, Math.min(LARGEST_BATCH_BYTES, READ_AHEAD_BYTES / channels));
+  }
+
+  /** Takes the number of replicated tables. With few, it merges neighbouring groups of the plan. */
+  public void setTables(int tables) {
+    List<Integer> planned =
+        channels.stream().map(channel -> plannedGroup.applyAsInt(channel.id)).distinct().toList();
+    int wanted = Math.min(tables / MIN_TABLES_PER_GROUP, connections / MIN_CONNECTIONS_PER_GROUP);
+    int count = Math.max(1, Math.min(planned.size(), wanted));
+    if (count == groups.size()) {
+      return;
+    }
+    groups.clear();
+    while (groups.size() < count) {
+      groups.add(new ChannelGroup<>());
+    }
+    for (C channel : channels) {
+      int nth = planned.indexOf(plannedGroup.applyAsInt(channel.id));
+      groups.get(nth * count / planned.size()).channels.add(channel);
+    }
+    for (int connection = 0; connection < connections; connection++) {
+      groups.get(connection % count).connections.add(connection);
+    }
+    for (int nth = 0; nth < count; nth++) {
+      for (int distance = 1; distance < count; distance++) {
+        List<Integer> others = groups.get((nth + distance) % count).connections;
+        groups.get(nth).borrowable.addAll(others.subList(1, others.size()));
+      }
+    }
+  }
+
+  public void setApplyLimit(AssignmentLimit limit) {
+    for (int i = 0; i < channels.size(); i++) {
+      QueueEnd end = limit.ends().get(i);
+      channels
+          .get(i)
+          .setLimit(
+              new ScheduledChannel.LimitAndEnd(
+                  new ApplyLimit(limit.gate(), limit.limit(), end.tail()), end));
+    }
+  }
+
+  /** Begins all the turns that can begin now. */
+  public List<Turn<C>> dispatch(long nowNanos) {
+    nanosUntilDue = Long.MAX_VALUE;
+    if (running.size() == connections) {
+      return List.of();
+    }
+    List<Candidate<C>> candidates = new ArrayList<>();
+    groups.forEach(group -> addCandidates(group, candidates, nowNanos));
+    candidates.sort(Comparator.comparing(Candidate::urgency));
+    List<Turn<C>> begun = new ArrayList<>();
+    List<Candidate<C>> unserved = new ArrayList<>();
+    for (Candidate<C> candidate : candidates) {
+      begin(candidate, candidate.group().connections, nowNanos)
+          .ifPresentOrElse(begun::add, () -> unserved.add(candidate));
+    }
+    for (Candidate<C> candidate : unserved) {
+      if (running.size() < connections && mayBorrow(candidate)) {
+        begin(candidate, candidate.group().borrowable, nowNanos).ifPresent(begun::add);
+      }
+    }
+    return begun;
+  }
+
+  /** How long after the last {@link #dispatch} another is due without any event. */
+  public long nanosUntilDue() {
+    return nanosUntilDue;
+  }
+
+  /**
+   * The turn's batch has been filled. A channel keeps more than its share of the frames only while
+   * all together are within the bound. Otherwise it reads them again, so none ever waits for room.
+   */
+  public void boundFrames(Turn<C> turn, long nowNanos) {
+    for (C channel : turn.channels()) {
+      heldBytes -= channel.heldBytes;
+      channel.keepFramesWithin(
+          Math.max(batchBytes(channels.size()), READ_AHEAD_BYTES - heldBytes), nowNanos);
+      heldBytes += channel.heldBytes;
+    }
+  }
+
+  /**
+   * Frees the turn's channels. Its connection may still be writing a pipelined batch.
+   *
+   * @param tables how many tables its batch had
+   */
+  public void releaseChannels(Turn<C> turn, int tables) {
+    running.get(turn.connection()).group().wrote(tables);
+    longLockWaits -= turn.longLockWait() ? 1 : 0;
+    for (C channel : turn.channels()) {
+      channel.inTurn = false;
+      channel.advanceWithoutWriting();
+      amidParts.set(places.get(channel), channel.isAmidPart());
+    }
+  }
+
+  /** Follows {@link #releaseChannels}. */
+  public void releaseConnection(Turn<C> turn) {
+    running.remove(turn.connection());
+  }
+
+  /**
+   * Whether to tell the gate of the resolved LSNs now. Each report makes it commit, so partial
+   * progress is delayed by up to one report interval.
+   */
+  public boolean takeReportDue(long nowNanos) {
+    TimedLsn lowest = TimedLsn.MAX;
+    for (C channel : channels) {
+      lowest = lowest.floor(channel.resolved().timedLsn());
+    }
+    if (lowest.equals(reported)) {
+      return false;
+    }
+    unreportedSinceNanos = OptionalLong.of(unreportedSinceNanos.orElse(nowNanos));
+    if (nowNanos - unreportedSinceNanos.getAsLong() < reportIntervalNanos
+        && channels.stream().anyMatch(channel -> channel.inTurn || isReady(channel, nowNanos))) {
+      return false;
+    }
+    reported = lowest;
+    unreportedSinceNanos = OptionalLong.empty();
+    return true;
+  }
+
+  private void addCandidates(ChannelGroup<C> group, List<Candidate<C>> candidates, long nowNanos) {
+    List<C> ready = new ArrayList<>();
+    for (C channel : group.channels) {
+      if (isReady(channel, nowNanos)) {
+        ready.add(channel);
+      } else if (!channel.inTurn) {
+        dueIn(channel.restUntilNanos - nowNanos);
+      }
+    }
+    if (ready.isEmpty()) {
+      return;
+    }
+    long patience = patienceLeft(group, nowNanos);
+    int waiting = ready.size();
+    for (List<C> run : group.divide(ready, patience > 0)) {
+      waiting -= run.size();
+      // A batch may be full before its last channel.
+      List<C> ordered = new ArrayList<>(run);
+      ordered.sort(Comparator.comparing(this::urgency));
+      candidates.add(new Candidate<>(group, ordered, urgency(ordered.get(0))));
+    }
+    dueIn(waiting > 0 ? patience : 0);
+  }
+
+  /** How much longer a little work may wait, if the group has just one turn under way. */
+  private long patienceLeft(ChannelGroup<C> group, long nowNanos) {
+    List<Running> own = turnsOf(group);
+    return own.size() == 1 && !own.get(0).hasFailed()
+        ? own.get(0).sinceNanos() + group.patienceNanos() - nowNanos
+        : 0;
+  }
+
+  private List<Running> turnsOf(ChannelGroup<C> group) {
+    return running.values().stream().filter(turn -> turn.group().equals(group)).toList();
+  }
+
+  private void dueIn(long nanos) {
+    if (nanos > 0) {
+      nanosUntilDue = Math.min(nanosUntilDue, nanos);
+    }
+  }
+
+  private Urgency urgency(C channel) {
+    boolean overdue = turns - channel.lastTurn > channels.size();
+    return Urgency.of(channel, places.get(channel), overdue, amidParts.cardinality());
+  }
+
+  /** A borrowed connection has to plan the group's tables, and then keeps those plans. */
+  private boolean mayBorrow(Candidate<C> candidate) {
+    return candidate.channels().get(0).hasStagedWork()
+        || candidate.group().isFarBehind()
+        || candidate.group().connections.stream()
+            .map(running::get)
+            .anyMatch(turn -> turn != null && turn.hasFailed());
+  }
+
+  /** Gives the candidate the first of these connections that is free, if any is. */
+  private Optional<Turn<C>> begin(Candidate<C> candidate, List<Integer> choice, long nowNanos) {
+    C first = candidate.channels().get(0);
+    List<Integer> inOrder = choice;
+    if (first.waitsLongForLocks()) {
+      inOrder = new ArrayList<>(hasRoomForLockWait() ? choice : List.of());
+      Collections.reverse(inOrder); // The others keep the connection that has their plans.
+    }
+    for (int connection : inOrder) {
+      if (!running.containsKey(connection)) {
+        running.put(
+            connection, new Running(candidate.group(), nowNanos, first.consecutiveFailures() > 0));
+        longLockWaits += first.waitsLongForLocks() ? 1 : 0;
+        turns++;
+        for (C channel : candidate.channels()) {
+          channel.inTurn = true;
+          channel.lastTurn = turns;
+        }
+        long bytes =
+            first.hasStagedWork() ? FrameItem.Chunk.FULL_BYTES : batchBytes(channels.size());
+        return Optional.of(
+            new Turn<>(connection, candidate.channels(), first.waitsLongForLocks(), bytes));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isReady(C channel, long nowNanos) {
+    return !channel.inTurn
+        && nowNanos - channel.restUntilNanos >= 0
+        && (!channel.waitsLongForLocks() || hasRoomForLockWait())
+        && channel.hasWork();
+  }
+
+  /** Channels that wait for locks get half of the connections at most. */
+  private boolean hasRoomForLockWait() {
+    return longLockWaits < Math.max(1, connections / 2);
+  }
+}

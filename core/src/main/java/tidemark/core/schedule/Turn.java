@@ -1,0 +1,13 @@
+package tidemark.core.schedule;
+
+import java.util.List;
+
+/**
+ * One transaction's channels.
+ *
+ * @param connection the number of the connection that is to write them
+ * @param channels in the order in which they fill the batch
+ * @param longLockWait its only channel has failed even alone, and may now wait long for a lock
+ * @param batchBytes how much each channel may add to the batch
+ */
+public record Turn<C>(int connection, List<C> channels, boolean longLockWait, long batchBytes) {}
