@@ -97,7 +97,7 @@ groups:
         expr: max by (job) (tidemark_decoder_mismatch) == 1
         labels: {severity: critical}
         annotations:
-          summary: The physical decoder's output differed from pgoutput's, so it has been turned off.
+          summary: The physical decoder's output differed from pgoutput's, so the replica may have wrong rows.
 
       - alert: TidemarkChannelProblem
         expr: count by (job) (max by (job, channel) (min_over_time(tidemark_channel_has_problem[5m])) == 1)

@@ -5,9 +5,9 @@ import java.util.Optional;
 import tidemark.core.log.Lsn;
 
 /**
- * Decides when the physical decoder is at work beside the walsender. It prepares, joins once it has
- * caught up, and leaves at any doubt. It then tries again after a pause, which doubles while it
- * keeps giving up. A failed audit turns it off.
+ * Decides which decoder is at work. Every stream begins with the walsender. The physical decoder
+ * prepares beside it, takes over once it has caught up, and hands back at any doubt. It then tries
+ * again after a pause, which doubles while it keeps giving up. A failed audit turns it off.
  *
  * <p>The caller passes the time in, as nanoseconds of a monotonic clock.
  */
@@ -20,7 +20,7 @@ public final class HandoverPolicy {
    */
   static final Duration STABLE_RUN = Duration.ofSeconds(10);
 
-  /** The walsender is at work in every state, and alone in all but {@link #PHYSICAL}. */
+  /** The walsender is at work in every state but {@link #PHYSICAL}. */
   public enum State {
     PREPARING,
     PHYSICAL,
@@ -67,7 +67,7 @@ public final class HandoverPolicy {
     this.longestPause = longestPause;
   }
 
-  /** The walsender is alone from now on. Returns when the physical decoder may try, if at all. */
+  /** A walsender has been started. Returns when the physical decoder may try, if at all. */
   public Optional<NextTry> walsenderStarted(long nowNanos) {
     // A digest serves one try, which may fail at a schema change that the digest cannot show.
     Optional<LayoutDigest> earlier = layouts;
@@ -86,10 +86,11 @@ public final class HandoverPolicy {
    * Whether the candidate takes over now. It must leave no gap after what the walsender has
    * delivered, and should not be behind, since capture would then wait for it.
    */
-  public boolean shouldTakeOver(Lsn delivered, Candidate candidate) {
+  public boolean shouldTakeOver(StreamSplice splice, Candidate candidate) {
     return state != State.TURNED_OFF
-        && delivered.covers(candidate.deliverAfter().max(gaveUpAt))
-        && (candidate.blocked() || candidate.decoded().covers(delivered));
+        && splice.canCut()
+        && splice.delivered().covers(candidate.deliverAfter().max(gaveUpAt))
+        && (candidate.blocked() || candidate.decoded().covers(splice.delivered()));
   }
 
   public void tookOver(Lsn delivered, long nowNanos) {
@@ -119,7 +120,7 @@ public final class HandoverPolicy {
     if (state == State.PHYSICAL) {
       fallbacks++;
       lastFallback = reason;
-      // The cause may lie in WAL that the next try has to reread before it delivers anything.
+      // The cause may lie in WAL that the new walsender has to reread before it delivers anything.
       gaveUpAt = gaveUpAt.max(new Lsn(delivered.bits() + 1));
     }
     state = State.BACKING_OFF;
@@ -151,11 +152,16 @@ public final class HandoverPolicy {
     return state;
   }
 
+  /** Whether a backlog is best left to the physical decoder, and not to parallel SQL sessions. */
+  public boolean expectsPhysical() {
+    return state == State.PREPARING || state == State.PHYSICAL;
+  }
+
   public DecoderStatus status() {
     String reason =
         switch (state) {
           case PREPARING -> "the physical decoder is catching up with the walsender";
-          case PHYSICAL -> "the physical decoder checks each of the walsender's commits";
+          case PHYSICAL -> "physical decoding is enabled, and can decode all of the current WAL";
           case BACKING_OFF -> "the physical decoder gave up and will try again: " + obstacle;
           case TURNED_OFF -> "the physical decoder was turned off by its audit";
         };

@@ -1,6 +1,7 @@
 /**
- * The physical decoder beside the source's walsender: when it is at work ({@link
- * tidemark.core.handover.HandoverPolicy}), and how the two are compared ({@link
- * tidemark.core.handover.CommitDigests}).
+ * Switching between the source's walsender and the physical decoder without losing or repeating a
+ * transaction: when to switch ({@link tidemark.core.handover.HandoverPolicy}), how to join the two
+ * streams ({@link tidemark.core.handover.StreamSplice}), and how to compare them ({@link
+ * tidemark.core.handover.AuditSample}).
  */
 package tidemark.core.handover;

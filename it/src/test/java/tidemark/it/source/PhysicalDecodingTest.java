@@ -24,6 +24,7 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.SteadyWriter;
 import tidemark.it.fixture.Transfers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
@@ -228,6 +229,7 @@ class PhysicalDecodingTest {
   private static void assertCommandsKnowOfIt(Replication replication) {
     assertThat(finish(replication.cluster().command("check"), 0))
         .contains("the WAL of every database", "postgres");
+    // The slot is mostly inactive, and yet it must count as being read.
     try (Scratch scratch = Scratch.create("destroy")) {
       List<String> destroy = List.of("destroy", "--yes", "--source=" + replication.source().uri());
       assertThat(finish(Commands.start(scratch, "destroy", destroy), 1)).contains("Stop it first");
@@ -244,14 +246,13 @@ class PhysicalDecodingTest {
     eventually(
         () ->
             assertThat(get(replication, "status")).contains("holding its WAL back for a standby"));
+    Wait.sleep(Duration.ofMillis(200)); // The decoder asks for the setting every 100 ms.
     source.execute("INSERT INTO t VALUES (3)");
-    eventually(
-        () -> {
-          source.execute(
-              "SELECT pg_replication_slot_advance('standby', pg_current_wal_flush_lsn())");
-          assertThat(replication.replica().rows("TABLE t")).contains("3");
-        });
-    source.execute("INSERT INTO t VALUES (4)");
+    Lsn confirmed = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
+    source.execute(
+        "INSERT INTO t VALUES (4)",
+        "SELECT pg_replication_slot_advance('standby', '%s')".formatted(confirmed));
+    eventually(() -> assertThat(replication.replica().rows("TABLE t")).contains("3"));
     Wait.sleep(Duration.ofMillis(300));
     assertThat(replication.replica().rows("TABLE t")).doesNotContain("4");
     replication.assertSameAfter(
@@ -263,15 +264,19 @@ class PhysicalDecodingTest {
   private static void assertADifferenceTurnsItOff(Replication replication) {
     Database source = replication.source();
     String odd = source.value("SELECT 'odd'::regclass::int8");
-    source.execute("INSERT INTO t VALUES (0); INSERT INTO odd VALUES (0, 0.30000000000000004)");
-    replication.catchUp();
-    // The query fails with 22012 if it meets the physical decoder's value.
-    assertThat(Replication.refusal(replication.replica(), "SELECT 1 / (v = 0.3)::int FROM odd"))
-        .isIn("", "40001");
-    eventually(
-        () ->
-            assertThat(decoding(replication).path("mismatch").asText())
-                .contains("OIDs [" + odd + "]"));
+    try (SteadyWriter writer =
+        new SteadyWriter(
+            source,
+            Duration.ofMillis(50),
+            random ->
+                "INSERT INTO t VALUES (%1$d); INSERT INTO odd VALUES (%1$d, 0.30000000000000004)"
+                    .formatted(random.nextInt()))) {
+      eventually(
+          () ->
+              assertThat(decoding(replication).path("mismatch").asText())
+                  .contains("OIDs [" + odd + "]"));
+      writer.awaitWrites(1);
+    }
     eventually(() -> assertThat(replication.run().log()).contains("resyncing table public.odd,"));
     assertThat(replication.run().log()).doesNotContain("resyncing table public.t,");
     replication.awaitOpen();
@@ -327,7 +332,7 @@ class PhysicalDecodingTest {
         source, Servers.newDatabase(), cluster -> cluster.set("decoding", "physical"));
   }
 
-  /** Rows arrive while the source has one and the same physical reader. */
+  /** Rows arrive while the source has a physical reader and no logical walsender. */
   private static void awaitPhysical(Replication replication, Transfers load) {
     load.awaitProgress();
     eventually(
@@ -345,7 +350,7 @@ class PhysicalDecodingTest {
           assertThat(decoding(replication).path("decoder").asText())
               .as(replication.cluster()::logTails)
               .isEqualTo("physical");
-          assertThat(replication.source().rows(WALSENDER)).hasSize(1);
+          assertThat(replication.source().rows(WALSENDER)).isEmpty();
           assertThat(replication.source().rows(PHYSICAL_READER)).hasSize(1);
         });
   }

@@ -303,7 +303,7 @@ final class StepRunner implements AutoCloseable {
     for (ChildProcess node : tidemark.nodes()) {
       counts.add(
           Count.PHYSICAL_DECODER_TAKEOVERS,
-          node.log().lines().filter(line -> line.contains("physical decoder joins")).count());
+          node.log().lines().filter(line -> line.contains("physical decoder takes over")).count());
     }
     String mismatch = tidemark.status().path("decoding").path("mismatch").asText();
     if (!mismatch.isEmpty()) {

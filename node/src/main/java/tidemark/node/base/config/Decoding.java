@@ -8,7 +8,7 @@ import java.util.Locale;
 public enum Decoding {
   /** The source's walsender, with {@code pgoutput}. */
   LOGICAL,
-  /** The walsender, and capture too, from the physical WAL. The two are compared. */
+  /** Capture, from the physical WAL, with the walsender as the fallback. */
   PHYSICAL;
 
   /** Throws {@link IllegalArgumentException} with a hint. */

@@ -33,7 +33,7 @@ final class DatabaseOptions {
       names = "--decoding",
       paramLabel = "MODE",
       description =
-          "logical (default), or physical: also decode the source's WAL in Tidemark, and compare.")
+          "logical (default), or physical (experimental): decode the source's WAL in Tidemark.")
   private Optional<Decoding> decoding = Optional.empty();
 
   @Mixin private TablePatterns tables;

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -40,12 +41,12 @@ final class BacklogPlanner {
 
   private record State(Lsn restart, Lsn limit, int freeSlots) {}
 
-  private final int mostDecoders;
+  private final IntSupplier mostDecoders;
   private Lsn planned = Lsn.ZERO;
   private Lsn leftToWalsender = Lsn.ZERO;
   private long penaltyBytes = MAX_RANGE_BYTES;
 
-  BacklogPlanner(int mostDecoders) {
+  BacklogPlanner(IntSupplier mostDecoders) {
     this.mostDecoders = mostDecoders;
   }
 
@@ -79,7 +80,7 @@ final class BacklogPlanner {
 
   private Optional<Division> plan(Session session, String slot, Lsn from, long leastBytes)
       throws SQLException {
-    if (mostDecoders == 0 || !from.covers(leftToWalsender)) {
+    if (mostDecoders.getAsInt() == 0 || !from.covers(leftToWalsender)) {
       return Optional.empty();
     }
     Session.RowReader<State> reader =
@@ -90,7 +91,7 @@ final class BacklogPlanner {
   private Optional<Division> plan(State state, Lsn from, long leastBytes) {
     long end = state.limit().bits() - MARGIN_BYTES;
     long runUpBytes = from.bits() - state.restart().bits();
-    int decoders = Math.min(mostDecoders, state.freeSlots() - SLOTS_FOR_OTHERS);
+    int decoders = Math.min(mostDecoders.getAsInt(), state.freeSlots() - SLOTS_FOR_OTHERS);
     if (decoders < 1 || end - from.bits() < Math.max(leastBytes, runUpBytes / 2)) {
       return Optional.empty();
     }

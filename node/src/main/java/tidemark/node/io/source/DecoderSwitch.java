@@ -3,9 +3,14 @@ package tidemark.node.io.source;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.task.Scope;
 
-/** Lets another decoder check the source's own logical decoding. */
-@FunctionalInterface
+/** Lets another decoder take turns with the source's own logical decoding. */
 public interface DecoderSwitch {
-  /** Wraps a logical stream that has just been started at this LSN. */
-  Source.Stream wrap(Scope scope, SlotAccess access, Source.Stream walsender, Lsn from);
+  /** Wraps a logical stream that has just been started, and holds the slot. */
+  Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first);
+
+  /** Whether the other decoder is at work or soon will be, and so takes care of any backlog. */
+  boolean takesBacklog();
+
+  /** A stream from the source's logical decoding, which ends when its scope is closed. */
+  record LogicalStream(Scope scope, Source.Stream stream, Lsn from) {}
 }

@@ -46,7 +46,12 @@ final class PostgresSource implements Source {
     selection = config.selection();
     catalog = new SourceCatalog(selection);
     replica = config.replica();
-    backlogPlanner = new BacklogPlanner(config.decoders());
+    backlogPlanner =
+        new BacklogPlanner(
+            () ->
+                decoderSwitch.filter(DecoderSwitch::takesBacklog).isPresent()
+                    ? 0
+                    : config.decoders());
   }
 
   @Override

@@ -260,7 +260,11 @@ final class PostgresWal implements Source.Wal {
     }
     // An ordinary session takes over from the examining one, which occupies a walsender.
     Access access = new Access(openSame(owner, "handover"));
-    return decoderSwitch.get().wrap(owner, access, startLogical(owner, session, from), from);
+    Scope first = owner.own(new Scope());
+    Source.Stream stream = startLogical(first, session, from);
+    return decoderSwitch
+        .get()
+        .wrap(owner, access, new DecoderSwitch.LogicalStream(first, stream, from));
   }
 
   /** Each new connection is followed by a question to {@code witness}, which is older. */
@@ -299,6 +303,13 @@ final class PostgresWal implements Source.Wal {
                   .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
       checkSession.ping();
       return opened;
+    }
+
+    @Override
+    public Source.Stream logicalStream(Scope owner, Lsn from) throws SQLException {
+      Source.Stream stream = startLogical(owner, checkSession, from);
+      SlotProblems.checkNotAhead(PostgresSource.released(checkSession, slot), from);
+      return stream;
     }
   }
 

@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.handover.LayoutDigest;
+import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.Lsn;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.task.Scope;
@@ -55,8 +56,13 @@ public final class PhysicalDecoding implements DecoderSwitch {
   }
 
   @Override
-  public Source.Stream wrap(Scope scope, SlotAccess access, Source.Stream walsender, Lsn from) {
-    return new AuditedStream(scope, this, access, walsender, from);
+  public Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first) {
+    return new SwitchingStream(scope, this, access, first);
+  }
+
+  @Override
+  public synchronized boolean takesBacklog() {
+    return policy.expectsPhysical();
   }
 
   synchronized Optional<HandoverPolicy.NextTry> walsenderStarted() {
@@ -66,23 +72,23 @@ public final class PhysicalDecoding implements DecoderSwitch {
   }
 
   /** Returns whether the candidate is to take over now, and records it if so. */
-  synchronized boolean takeOver(Lsn delivered, HandoverPolicy.Candidate candidate) {
-    if (!policy.shouldTakeOver(delivered, candidate)) {
+  synchronized boolean takeOver(StreamSplice splice, HandoverPolicy.Candidate candidate) {
+    if (!policy.shouldTakeOver(splice, candidate)) {
       return false;
     }
-    policy.tookOver(delivered, System.nanoTime());
-    LOG.info("the physical decoder joins at {}", delivered);
+    policy.tookOver(splice.delivered(), System.nanoTime());
+    LOG.info("the physical decoder takes over at {}", splice.delivered());
     report();
     return true;
   }
 
   synchronized void gaveUp(String reason, Lsn readUpTo, Lsn delivered) {
     if (policy.state() == HandoverPolicy.State.PHYSICAL) {
-      LOG.info("the physical decoder leaves at {}: {}", delivered, reason);
+      LOG.info("the walsender takes over at {}: {}", delivered, reason);
     } else if (policy.state() != HandoverPolicy.State.TURNED_OFF) {
       obstacles.warn(
           reason.replaceAll("\\p{XDigit}+/\\p{XDigit}+", ""),
-          "the physical decoder cannot join: " + reason);
+          "the physical decoder cannot take over: " + reason);
     }
     policy.gaveUp(reason, readUpTo, delivered, System.nanoTime());
     report();

@@ -13,11 +13,11 @@ public final class PhysicalDecodingAdvice {
   private static final String OTHER_DATABASES =
       "SELECT datname FROM pg_database WHERE NOT datistemplate AND datname <> current_database() ORDER BY 1 LIMIT 10";
 
-  private static final Problem SLOWER =
+  private static final Problem EXPERIMENTAL =
       new Problem(
-          "physical decoding is slower than the default",
-          "The walsender still decodes every row, and each commit waits to be compared with the physical decoder's.",
-          "Keep it only for that second opinion, or set decoding = \"logical\".");
+          "physical decoding is experimental",
+          "Its audit checks only a sample of the rows, and only after they have been published.",
+          "Run \"tidemark verify\" regularly, or set decoding = \"logical\".");
 
   private PhysicalDecodingAdvice() {}
 
@@ -29,12 +29,13 @@ public final class PhysicalDecodingAdvice {
     Optional<String> obstacle = obstacle(session);
     return obstacle.isPresent()
         ? List.of(unusable(obstacle.get()))
-        : List.of(SLOWER, everyDatabase(session));
+        : List.of(EXPERIMENTAL, everyDatabase(session));
   }
 
   private static Optional<String> obstacle(Session session) throws SQLException {
     try {
       LayoutReader.checkServer(session);
+      SlotAdvancer.checkPossible(session);
       return Optional.empty();
     } catch (UndecodableWalException e) {
       return Optional.of(e.detail());

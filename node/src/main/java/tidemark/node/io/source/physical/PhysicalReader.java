@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Invariant;
@@ -25,8 +26,8 @@ import tidemark.node.io.source.objects.SourceObjects;
 
 /**
  * One try of the physical decoder, on a thread of its own. It reads the layouts, streams the WAL
- * from the slot's {@code restart_lsn}, and queues the decoded messages until it fails. Capture does
- * not wait for it until it has caught up.
+ * from the slot's {@code restart_lsn}, and queues the decoded messages until it fails. It begins
+ * while the walsender is still at work, so capture does not wait for it to catch up.
  */
 final class PhysicalReader {
   private static final Logger LOG = LoggerFactory.getLogger(PhysicalReader.class);
@@ -39,10 +40,14 @@ final class PhysicalReader {
   /** A walsender that keeps up reaches the layouts' snapshot well within this time. */
   private static final Duration WALSENDER_TIMEOUT = Duration.ofMillis(200);
 
+  /** A standby that is silent for longer is the walsender's business. */
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(5);
+
   /** How long a schema change may be in the WAL without being readable in the catalogs. */
   private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long STANDBY_POLL_NANOS = 500_000;
 
   /** Takes the WAL from {@code lsn} on, which is in {@code bytes[from, to)}. */
   @FunctionalInterface
@@ -72,6 +77,7 @@ final class PhysicalReader {
   // For the reader's own thread.
   private Session session;
   private String layoutsSha256;
+  private StandbyLimit standbys;
   private PhysicalWalStream wal;
   private Lsn deliverAfter = Lsn.MAX;
   private Lsn decoded = Lsn.ZERO;
@@ -138,7 +144,9 @@ final class PhysicalReader {
   private void decode() throws SQLException, InterruptedException {
     session = access.open(scope, "layouts");
     SlotPosition slot = slotPosition(); // Before the new walsender has moved it.
+    SlotAdvancer.checkPossible(session);
     SourceLayouts layouts = readLayouts();
+    standbys = new StandbyLimit(session, access.slot(), layouts.server().majorVersion());
     Optional<LayoutDigest> same = earlierLayoutsIfSame(slot);
     if (same.isPresent()) {
       deliverAfter = walsenderPosition;
@@ -206,7 +214,7 @@ final class PhysicalReader {
     return decoder.lastLayoutChange();
   }
 
-  /** Passes on the WAL between two LSNs. */
+  /** Passes on the WAL between two LSNs, as soon as the source's standbys have it. */
   private void stream(Scope owner, Lsn from, Lsn until, WalConsumer consumer)
       throws SQLException, InterruptedException {
     wal = new PhysicalWalStream(access.openReplication(owner), from);
@@ -216,11 +224,33 @@ final class PhysicalReader {
         continue;
       }
       PhysicalWalStream.Piece piece = next.get();
-      at = Math.min(piece.end(), until.bits());
-      readUpTo = at;
-      consumer.accept(
-          piece.lsn(), piece.bytes(), piece.from(), piece.from() + (int) (at - piece.lsn()));
+      long end = Math.min(piece.end(), until.bits());
+      for (at = piece.lsn(); at < end; ) {
+        long allowed = awaitStandbys(at, end);
+        int offset = piece.from() + (int) (at - piece.lsn());
+        readUpTo = allowed;
+        consumer.accept(at, piece.bytes(), offset, offset + (int) (allowed - at));
+        at = allowed;
+      }
     }
+  }
+
+  /** Returns an LSN above {@code at} and up to {@code end} that the standbys have confirmed. */
+  private long awaitStandbys(long at, long end) throws SQLException, InterruptedException {
+    long began = System.nanoTime();
+    long allowed = standbys.upTo(end);
+    for (; allowed <= at; allowed = standbys.upTo(end)) {
+      if (hasPassed(STANDBY_TIMEOUT, began)) {
+        throw new UndecodableWalException(
+            UndecodableWalException.Reason.UNSUPPORTED_SERVER,
+            "A standby in synchronized_standby_slots does not confirm the WAL.");
+      } else if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      wal.heartbeat();
+      LockSupport.parkNanos(Math.max(STANDBY_POLL_NANOS, (System.nanoTime() - began) / 8));
+    }
+    return allowed;
   }
 
   /** Queues all that the decoder can make of the WAL so far, and then its position. */

@@ -1,9 +1,10 @@
 /**
- * {@code decoding = "physical"}: capture also streams the source's physical WAL, decodes it with
- * {@link tidemark.core.wal.WalDecoder}, and compares each commit with the walsender's.
+ * {@code decoding = "physical"}: capture streams the source's physical WAL and decodes it with
+ * {@link tidemark.core.wal.WalDecoder}, and the walsender remains the fallback.
  *
- * <p>{@code AuditedStream} is what capture reads. Behind it, a {@code PhysicalReader} decodes on
- * its own thread. {@link tidemark.node.io.source.physical.LayoutReader} reads how the tables are
- * stored. The decisions are in {@link tidemark.core.handover}.
+ * <p>{@code SwitchingStream} is what capture reads. Behind it, a {@code PhysicalReader} decodes on
+ * its own thread, and a {@code SlotAdvancer} moves the logical slot and has samples audited. {@link
+ * tidemark.node.io.source.physical.LayoutReader} reads how the tables are stored. The decisions are
+ * in {@link tidemark.core.handover}.
  */
 package tidemark.node.io.source.physical;

@@ -1,0 +1,22 @@
+package tidemark.core.handover;
+
+import java.time.Duration;
+
+/** How long to wait between two advances of a slot that no walsender holds. */
+public final class SlotAdvancePace {
+  public static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
+
+  /** A longer pause makes the next advance longer, so without a ceiling both grow for ever. */
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(5);
+
+  /** The source rereads the WAL from {@code restart_lsn} each time, so it gets time to rest. */
+  private static final int PAUSE_FACTOR = 15;
+
+  private SlotAdvancePace() {}
+
+  public static Duration pauseAfter(Duration advance) {
+    long wanted = PAUSE_FACTOR * advance.toMillis();
+    return Duration.ofMillis(
+        Math.max(SHORTEST_PAUSE.toMillis(), Math.min(LONGEST_PAUSE.toMillis(), wanted)));
+  }
+}

@@ -1,0 +1,165 @@
+package tidemark.node.io.source.physical;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.handover.AuditSample;
+import tidemark.core.handover.StreamSplice;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * Compares samples of the physical decoder's output with {@code pgoutput}'s. Capture's thread
+ * records a sample of consecutive transactions. When the slot has been advanced to its beginning,
+ * the {@link SlotAdvancer}'s thread has the source decode the same transactions.
+ *
+ * <p>No sample is audited while a large transaction is open, or until the slot's {@code
+ * restart_lsn} has passed it, since the source would have to decode all of that too.
+ */
+final class SampleAudit {
+  private static final int MAX_MESSAGES = 20_000;
+  private static final long MAX_BYTES = 4 << 20;
+
+  /** A sample ends this long after its first transaction, unless it is full before. */
+  private static final long RECORDING_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final long SHORTEST_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The pause is this many times as long as a comparison, so the source spends 2% of a core. */
+  private static final int PAUSE_FACTOR = 50;
+
+  /**
+   * Only digests leave the source, so a large row needs no memory here. A transactional logical
+   * message begins with 'M' and the byte 1.
+   */
+  private static final String PEEK =
+      """
+      SELECT substring(data FOR %d), sha256(data)
+      FROM pg_logical_slot_peek_binary_changes(?::name, ?::pg_lsn, NULL, 'proto_version', '2', 'messages', 'true',
+                                               'publication_names', ?)
+      WHERE chr(get_byte(data, 0)) IN ('B', 'I', 'U', 'D', 'T', 'C') OR substring(data FOR 2) = decode('4d01', 'hex')
+      LIMIT ?"""
+          .formatted(AuditSample.HEAD_BYTES);
+
+  private record Digest(byte[] head, byte[] sha256) {}
+
+  /** When the next sample is due. */
+  private volatile long dueNanos = System.nanoTime();
+
+  /** The beginning of the sample that is being recorded or awaits comparison, if any. */
+  private volatile Optional<Lsn> begin = Optional.empty();
+
+  private volatile Optional<AuditSample> recorded = Optional.empty();
+
+  /** The last position at which a large transaction was open. */
+  private volatile Lsn lastStreamed = Lsn.ZERO;
+
+  // For capture's thread.
+  private AuditSample recording;
+  private long startedNanos;
+  private int messages;
+  private long bytes;
+
+  /** Begins or ends a sample, if this is the place and the time. For capture's thread. */
+  void beforeMessage(StreamSplice splice) {
+    if (!splice.canCut()) {
+      return;
+    } else if (splice.isStreaming()) {
+      lastStreamed = splice.delivered();
+    }
+    if (recording != null && recording.transactions() > 0) {
+      if (System.nanoTime() - startedNanos > RECORDING_NANOS) {
+        endSample();
+      }
+    } else if (recording != null || (begin.isEmpty() && System.nanoTime() - dueNanos > 0)) {
+      // A sample that is still empty moves along, so that it never holds the slot back.
+      boolean possible = !splice.isStreaming();
+      recording = possible ? new AuditSample(splice.delivered()) : null;
+      begin = possible ? Optional.of(splice.delivered()) : Optional.empty();
+      startedNanos = System.nanoTime();
+      messages = 0;
+      bytes = 0;
+    }
+  }
+
+  /** Takes each message that capture gets; null stands for none. For capture's thread. */
+  void add(byte[] message) {
+    if (recording == null || message == null) {
+      return;
+    }
+    bytes += message.length;
+    if (PgOutput.tagOf(message) == 'S' || ++messages > MAX_MESSAGES || bytes > MAX_BYTES) {
+      endSample();
+    } else {
+      recording.add(message);
+    }
+  }
+
+  private void endSample() {
+    if (recording.transactions() > 0) {
+      recorded = Optional.of(recording);
+    } else {
+      begin = Optional.empty();
+    }
+    recording = null;
+  }
+
+  /** The sample that can be compared once the slot may be advanced to this LSN, if any. */
+  Optional<AuditSample> sampleBelow(Lsn released) {
+    return recorded.filter(sample -> released.covers(sample.after()));
+  }
+
+  /** The slot must not pass the beginning of a sample that has yet to be compared. */
+  Lsn holdBack(Lsn released) {
+    return begin.map(released::min).orElse(released);
+  }
+
+  /** Drops the sample if comparing it would make the source reread a large transaction. */
+  boolean dropIfCostly(Session session, String slot, AuditSample sample) throws SQLException {
+    boolean costly =
+        session.queryBoolean(
+            "SELECT restart_lsn < ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+            lastStreamed.min(sample.after()).toString(),
+            slot);
+    if (costly) {
+      finish(SHORTEST_PAUSE_NANOS);
+    }
+    return costly;
+  }
+
+  private void finish(long pauseNanos) {
+    dueNanos = System.nanoTime() + pauseNanos;
+    recorded = Optional.empty();
+    begin = Optional.empty();
+  }
+
+  /** The slot must be at the sample's beginning. */
+  Optional<AuditSample.Difference> compare(Session session, String slot, AuditSample sample)
+      throws SQLException {
+    long began = System.nanoTime();
+    AuditSample expected = new AuditSample(sample.after());
+    int limit = 2 * MAX_MESSAGES; // If the source has more, the sample cannot be right anyway.
+    session
+        .list(
+            PEEK,
+            row -> new Digest(row.getBytes(1), row.getBytes(2)),
+            slot,
+            sample.end().toString(),
+            String.join(",", SourceObjects.publications(slot)),
+            limit)
+        .forEach(digest -> expected.add(digest.head(), digest.sha256()));
+    // Someone else may have advanced the slot, and the source has then left transactions out.
+    boolean complete =
+        session.queryBoolean(
+            "SELECT confirmed_flush_lsn <= ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+            sample.after().toString(),
+            slot);
+    if (!complete) {
+      throw new SQLException("something else has advanced the slot", "55000");
+    }
+    finish(Math.max(SHORTEST_PAUSE_NANOS, PAUSE_FACTOR * (System.nanoTime() - began)));
+    return sample.compareWith(expected);
+  }
+}

@@ -1,0 +1,170 @@
+package tidemark.node.io.source.physical;
+
+import java.io.InterruptedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.handover.AuditSample;
+import tidemark.core.handover.SlotAdvancePace;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SlotAccess;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * Advances the logical slot in SQL while no walsender does, and stops on the way to audit samples.
+ *
+ * <p>A capture leader that has been replaced does no harm here: it advances the slot only to LSNs
+ * that are durable in the queues, and never connects again.
+ */
+final class SlotAdvancer {
+  /** The slot is touched this often at least, for {@code idle_replication_slot_timeout}. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** The walsender that held the slot may take a moment to exit. */
+  private static final int TRIES_WHILE_IN_USE = 10;
+
+  private static final String ADVANCE =
+      "SELECT pg_replication_slot_advance(slot_name, greatest(confirmed_flush_lsn, ?::pg_lsn))"
+          + " FROM pg_replication_slots WHERE slot_name = ?";
+
+  private static final String DENIED_FUNCTIONS =
+      """
+      SELECT proname FROM pg_proc
+      WHERE pronamespace = 'pg_catalog'::regnamespace AND NOT has_function_privilege(oid, 'EXECUTE')
+        AND proname IN ('pg_replication_slot_advance', 'pg_logical_slot_peek_binary_changes')""";
+
+  private final SlotAccess access;
+  private final PhysicalDecoding decoding;
+  private final PhysicalReader reader;
+  private final SampleAudit audit = new SampleAudit();
+  private final BlockingQueue<PhysicalFailure> failure = new ArrayBlockingQueue<>(1);
+  private volatile boolean mustStopDecoding;
+  private volatile Lsn released;
+
+  // For its own thread.
+  private Lsn advanced = Lsn.ZERO;
+  private long advancedNanos = System.nanoTime();
+
+  SlotAdvancer(SlotAccess access, PhysicalDecoding decoding, PhysicalReader reader, Lsn released) {
+    this.reader = reader;
+    this.access = access;
+    this.decoding = decoding;
+    this.released = released;
+  }
+
+  /**
+   * Checks that the session may advance and audit a slot.
+   *
+   * @throws UndecodableWalException if not
+   */
+  static void checkPossible(Session session) throws SQLException {
+    List<String> denied = session.texts(DENIED_FUNCTIONS);
+    if (!denied.isEmpty()) {
+      throw new UndecodableWalException(
+          UndecodableWalException.Reason.UNSUPPORTED_SERVER,
+          "Tidemark's role may not execute " + String.join(" and ", denied) + ".");
+    }
+  }
+
+  void run(Scope scope) throws InterruptedException {
+    PhysicalFailure reason = PhysicalFailure.because("Advancing the slot was interrupted.");
+    try {
+      reason = keepAdvancing(access.open(scope, "slot"));
+    } catch (SQLException | RuntimeException e) {
+      reason = PhysicalFailure.of("Advancing or auditing the slot", e);
+    } finally {
+      mustStopDecoding = true;
+      failure.add(reason);
+    }
+  }
+
+  /** Returns only when an audit has found a difference. */
+  private PhysicalFailure keepAdvancing(Session session) throws SQLException, InterruptedException {
+    // An advance takes as long as the WAL is that an open transaction has kept.
+    session.withNetworkTimeout(Duration.ZERO);
+    int timesInUse = 0;
+    for (Duration pause = SlotAdvancePace.SHORTEST_PAUSE; ; ) {
+      Thread.sleep(pause.toMillis());
+      try {
+        Lsn target = released;
+        reader.layoutsAt(target).ifPresent(decoding::remember);
+        Optional<AuditSample> sample = audit.sampleBelow(target);
+        if (sample.isPresent() && !audit.dropIfCostly(session, access.slot(), sample.get())) {
+          advance(session, sample.get().after());
+          Optional<AuditSample.Difference> difference =
+              audit.compare(session, access.slot(), sample.get());
+          if (difference.isPresent()) {
+            return turnOff(session, difference.get());
+          }
+          decoding.audited(sample.get().transactions());
+        }
+        long began = System.nanoTime();
+        advance(session, audit.holdBack(target));
+        pause = SlotAdvancePace.pauseAfter(Duration.ofNanos(System.nanoTime() - began));
+        timesInUse = 0;
+      } catch (SQLException e) {
+        if (!PhysicalFailure.isSlotInUse(e) || ++timesInUse == TRIES_WHILE_IN_USE) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void advance(Session session, Lsn target) throws SQLException {
+    if (!advanced.covers(target) || System.nanoTime() - advancedNanos > IDLE_NANOS) {
+      session.call(ADVANCE, target.toString(), access.slot());
+      advanced = advanced.max(target);
+      advancedNanos = System.nanoTime();
+    }
+  }
+
+  /** Stops the decoder first, so that it decodes nothing after the tables have been closed. */
+  private PhysicalFailure turnOff(Session session, AuditSample.Difference difference)
+      throws SQLException {
+    mustStopDecoding = true;
+    String finding =
+        "The physical decoder's output differed from pgoutput's for the commit at %s, in the tables with the OIDs %s."
+            .formatted(difference.commit(), difference.tables());
+    decoding.turnOff(finding);
+    if (!difference.tables().isEmpty()) {
+      session.execute("SET synchronous_commit = local");
+      SourceObjects.announce(
+          session,
+          access.slot(),
+          new SchemaChange.Close(
+              List.copyOf(difference.tables()), ClosureReason.Cause.DECODER_MISMATCH, ""));
+    }
+    return PhysicalFailure.because(finding);
+  }
+
+  /** Allows the slot's confirmed flush LSN to be advanced up to here. */
+  void release(Lsn lsn) {
+    released = lsn;
+  }
+
+  SampleAudit audit() {
+    return audit;
+  }
+
+  /** Whether the physical decoder must hand over; {@link #awaitFailure} then says why. */
+  boolean mustStopDecoding() {
+    return mustStopDecoding;
+  }
+
+  PhysicalFailure awaitFailure() throws InterruptedIOException {
+    try {
+      return failure.take();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}
