@@ -1,33 +1,25 @@
 package tidemark.core.handover;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.WalEvent;
 
 /**
- * Digests of one decoder's messages for the transactions that commit in a range of LSNs, to be
- * compared with another decoder's. Relation, type and origin messages are left out: when they are
- * sent depends on where a stream began.
+ * One decoder's events for the transactions that commit in a range of LSNs, to be compared with
+ * another decoder's. Adding one only keeps it; all the work is in the comparison.
  */
 public final class AuditSample {
-  /** How much of the start of a message {@link #add} needs: a commit message is this long. */
-  public static final int HEAD_BYTES = 26;
-
-  /** Stands for the table of a message that is not a row. No relation has this OID. */
+  /** Stands for the table of what is not a row. No relation has this OID. */
   private static final int NO_TABLE = 0;
-
-  private static final int COMMIT_END_OFFSET = 10;
 
   /**
    * What two samples disagree on.
@@ -37,52 +29,22 @@ public final class AuditSample {
    */
   public record Difference(Lsn commit, Set<Integer> tables) {}
 
-  /** For each commit and table, the digests of the messages in order. */
-  private final Map<Lsn, Map<Integer, List<ByteBuffer>>> commits = new TreeMap<>();
-
+  private final List<WalEvent> events = new ArrayList<>();
   private final Lsn after;
-  private Map<Integer, List<ByteBuffer>> open = new TreeMap<>();
-  private boolean inTransaction;
   private Lsn end;
+  private int transactions;
 
-  /** The sample begins with the first commit above {@code after}. */
+  /** The sample begins with the first commit above {@code after}, and has all of its events. */
   public AuditSample(Lsn after) {
     this.after = after;
     end = after;
   }
 
-  /** Adds a replication message of a transaction that is sent at its commit. */
-  public void add(byte[] message) {
-    if (PgOutput.tagOf(message) != 0) {
-      int start = PgOutput.BODY_OFFSET - 1;
-      MessageDigest digest = sha256();
-      digest.update(message, start, message.length - start);
-      add(Arrays.copyOfRange(message, start, start + HEAD_BYTES), digest.digest());
-    }
-  }
-
-  /** Adds a message of the output plugin, by its first bytes and the SHA-256 of all of it. */
-  public void add(byte[] head, byte[] digest) {
-    switch (head[0]) {
-      case 'B' -> inTransaction = true;
-      case 'I', 'U', 'D' -> add(ByteBuffer.wrap(head).getInt(1), digest);
-      case 'T', 'M' -> add(NO_TABLE, digest);
-      case 'C' -> {
-        end = new Lsn(ByteBuffer.wrap(head).getLong(COMMIT_END_OFFSET));
-        if (!open.isEmpty()) {
-          add(NO_TABLE, digest);
-          commits.put(end, open);
-        }
-        open = new TreeMap<>();
-        inTransaction = false;
-      }
-      default -> {}
-    }
-  }
-
-  private void add(int table, byte[] digest) {
-    if (inTransaction) {
-      open.computeIfAbsent(table, unused -> new ArrayList<>()).add(ByteBuffer.wrap(digest));
+  public void add(WalEvent event) {
+    events.add(event);
+    if (event instanceof WalEvent.Commit commit) {
+      end = end.max(commit.commit().lsn());
+      transactions++;
     }
   }
 
@@ -96,19 +58,21 @@ public final class AuditSample {
   }
 
   public int transactions() {
-    return commits.size();
+    return transactions;
   }
 
   /** Compares with a sample that covers at least this one's range. */
   public Optional<Difference> compareWith(AuditSample other) {
-    Set<Lsn> all = new TreeSet<>(commits.keySet());
-    all.addAll(other.commits.keySet());
+    Map<Lsn, Map<Integer, List<Object>>> ours = commits();
+    Map<Lsn, Map<Integer, List<Object>>> theirs = other.commits();
+    Set<Lsn> all = new TreeSet<>(ours.keySet());
+    all.addAll(theirs.keySet());
     all.removeIf(commit -> after.covers(commit) || !end.covers(commit));
     Set<Integer> tables = new TreeSet<>();
     Optional<Lsn> first = Optional.empty();
     for (Lsn commit : all) {
-      Map<Integer, List<ByteBuffer>> own = commits.getOrDefault(commit, Map.of());
-      Map<Integer, List<ByteBuffer>> others = other.commits.getOrDefault(commit, Map.of());
+      Map<Integer, List<Object>> own = ours.getOrDefault(commit, Map.of());
+      Map<Integer, List<Object>> others = theirs.getOrDefault(commit, Map.of());
       if (!own.equals(others)) {
         first = first.or(() -> Optional.of(commit));
         tables.addAll(differingTables(own, others));
@@ -117,9 +81,54 @@ public final class AuditSample {
     return first.map(commit -> new Difference(commit, tables));
   }
 
-  /** If more than rows differ, every table of the transaction is suspect. */
+  /** For each commit that changed a table, its changes by table and in order. */
+  private Map<Lsn, Map<Integer, List<Object>>> commits() {
+    Map<Lsn, Map<Integer, List<Object>>> commits = new HashMap<>();
+    Map<Integer, List<WalEvent.Content>> open = new HashMap<>();
+    for (WalEvent event : events) {
+      if (event instanceof WalEvent.Content content) {
+        open.computeIfAbsent(content.context().xid(), xid -> new ArrayList<>()).add(content);
+      } else if (event instanceof WalEvent.Abort abort && open.containsKey(abort.context().xid())) {
+        open.get(abort.context().xid())
+            .removeIf(content -> content.context().savepoint() >= abort.context().savepoint());
+      } else if (event instanceof WalEvent.Commit commit && open.containsKey(commit.xid())) {
+        Map<Integer, List<Object>> changes = byTable(open.remove(commit.xid()));
+        if (!changes.isEmpty()) {
+          changes.put(NO_TABLE, List.of(commit.xid(), commit.commit()));
+          commits.put(commit.commit().lsn(), changes);
+        }
+      }
+    }
+    return commits;
+  }
+
+  /** Descriptions are left out: when they are sent depends on where a stream began. */
+  private static Map<Integer, List<Object>> byTable(List<WalEvent.Content> transaction) {
+    Map<Integer, List<Object>> changes = new HashMap<>();
+    for (WalEvent.Content content : transaction) {
+      if (content instanceof WalEvent.Row row) {
+        changes.computeIfAbsent(row.table(), unused -> new ArrayList<>()).add(comparable(row));
+      } else if (content instanceof WalEvent.Truncate truncate) {
+        for (int table : truncate.tables()) {
+          changes.computeIfAbsent(table, unused -> new ArrayList<>()).add(truncate.at());
+        }
+      }
+    }
+    return changes;
+  }
+
+  private static Object comparable(WalEvent.Row change) {
+    ByteWriter rows = new ByteWriter(change.row().sizeBytes());
+    change.row().writeTo(rows);
+    if (change instanceof WalEvent.Update update) {
+      update.before().ifPresent(before -> before.writeTo(rows));
+    }
+    return List.of(change.getClass(), ByteBuffer.wrap(rows.toArray()));
+  }
+
+  /** If the commit itself differs, every table of the transaction is suspect. */
   private static Set<Integer> differingTables(
-      Map<Integer, List<ByteBuffer>> own, Map<Integer, List<ByteBuffer>> others) {
+      Map<Integer, List<Object>> own, Map<Integer, List<Object>> others) {
     Set<Integer> tables = new TreeSet<>(own.keySet());
     tables.addAll(others.keySet());
     if (Objects.equals(own.get(NO_TABLE), others.get(NO_TABLE))) {
@@ -127,13 +136,5 @@ public final class AuditSample {
     }
     tables.remove(NO_TABLE);
     return tables;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }

@@ -86,11 +86,10 @@ public final class HandoverPolicy {
    * Whether the candidate takes over now. It must leave no gap after what the walsender has
    * delivered, and should not be behind, since capture would then wait for it.
    */
-  public boolean shouldTakeOver(StreamSplice splice, Candidate candidate) {
+  public boolean shouldTakeOver(Lsn delivered, Candidate candidate) {
     return state != State.TURNED_OFF
-        && splice.canCut()
-        && splice.delivered().covers(candidate.deliverAfter().max(gaveUpAt))
-        && (candidate.blocked() || candidate.decoded().covers(splice.delivered()));
+        && delivered.covers(candidate.deliverAfter().max(gaveUpAt))
+        && (candidate.blocked() || candidate.decoded().covers(delivered));
   }
 
   public void tookOver(Lsn delivered, long nowNanos) {

@@ -34,16 +34,16 @@ public final class PgOutput {
 
   private State state = State.BETWEEN;
   private int xid;
-  private final RowTranscoder transcoder;
+  private final SourceEncoding encoding;
 
   /** For a source in UTF-8, or for a caller that reads no names or values. */
   public PgOutput() {
-    this(RowTranscoder.NONE);
+    this(new SourceEncoding.Utf8());
   }
 
-  /** Its events have their text in UTF-8, whatever the messages have. */
-  public PgOutput(RowTranscoder transcoder) {
-    this.transcoder = transcoder;
+  /** Names are converted from this encoding. Values are left to a {@link RowTranscoder}. */
+  public PgOutput(SourceEncoding encoding) {
+    this.encoding = encoding;
   }
 
   /** Returns the message's event; none for a message that only frames others. */
@@ -194,9 +194,7 @@ public final class PgOutput {
         return logicalMessage(in);
       }
       default -> {
-        WalEvent change = change(tag, at, in);
-        return Optional.of(
-            change instanceof WalEvent.Row row ? transcoder.convert(row, at) : change);
+        return Optional.of(change(tag, at, in));
       }
     }
     return Optional.empty();
@@ -262,8 +260,16 @@ public final class PgOutput {
     return new WalEvent.Relation(context, table, name, attributes);
   }
 
+  /** A name without a UTF-8 form comes out garbled, and so matches none in the catalog. */
   private String name(ByteReader in) {
-    return transcoder.name(in.cStringBytes());
+    byte[] bytes = in.cStringBytes();
+    long length = encoding.utf8Length(bytes, 0, bytes.length);
+    if (length == SourceEncoding.UNDECODABLE) {
+      return new String(bytes, UTF_8);
+    }
+    ByteBuffer out = ByteBuffer.allocate((int) length);
+    encoding.writeUtf8(bytes, 0, bytes.length, out);
+    return new String(out.array(), UTF_8);
   }
 
   private Optional<WalEvent> logicalMessage(ByteReader in) {

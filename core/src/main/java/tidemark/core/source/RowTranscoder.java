@@ -1,8 +1,5 @@
 package tidemark.core.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -11,7 +8,7 @@ import tidemark.core.log.Tuple;
 import tidemark.core.schema.ClosureReason;
 
 /**
- * Converts the names and values in the source's messages to UTF-8.
+ * Converts the values in the source's events to UTF-8.
  *
  * @param largestChangeBytes the most that the change at an LSN and its converted copy may take
  *     together
@@ -29,7 +26,13 @@ public record RowTranscoder(SourceEncoding encoding, ToLongFunction<Lsn> largest
    * Call this only after the signature check, since a logical message is signed in its original
    * encoding.
    */
-  public WalEvent convertLogicalMessage(WalEvent event) {
+  public WalEvent convert(SourceEvent received) {
+    return received.event() instanceof WalEvent.Row row
+        ? convert(row, received.at())
+        : convertLogicalMessage(received.event());
+  }
+
+  private WalEvent convertLogicalMessage(WalEvent event) {
     if (encoding instanceof SourceEncoding.Utf8
         || !(event instanceof WalEvent.LogicalMessage logicalMessage)
         || !logicalMessage.body().startsWith(UNCONVERTED)) {
@@ -44,17 +47,6 @@ public record RowTranscoder(SourceEncoding encoding, ToLongFunction<Lsn> largest
   /** No change comes out longer than this many times its message. */
   public int maxGrowth() {
     return encoding instanceof SourceEncoding.Mapped ? SourceEncoding.MAX_GROWTH : 1;
-  }
-
-  /** A name without a UTF-8 form comes out garbled, and so matches none in the catalog. */
-  String name(byte[] bytes) {
-    long length = encoding.utf8Length(bytes, 0, bytes.length);
-    if (length == SourceEncoding.UNDECODABLE) {
-      return new String(bytes, UTF_8);
-    }
-    ByteBuffer out = ByteBuffer.allocate((int) length);
-    encoding.writeUtf8(bytes, 0, bytes.length, out);
-    return new String(out.array(), UTF_8);
   }
 
   /** The change in UTF-8, or else an {@link WalEvent.Undecodable} in its place. */

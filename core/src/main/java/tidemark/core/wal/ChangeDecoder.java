@@ -1,12 +1,15 @@
 package tidemark.core.wal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import tidemark.core.log.ByteWriter;
-import tidemark.core.wal.tuple.Lz4Decompressor;
+import tidemark.core.log.Lsn;
+import tidemark.core.wal.Change.Row.Kind;
 import tidemark.core.wal.tuple.RelationFile;
-import tidemark.core.wal.tuple.RowPrinter;
 import tidemark.core.wal.tuple.TableLayout;
+import tidemark.core.wal.tuple.ToastValues;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
@@ -60,17 +63,14 @@ final class ChangeDecoder {
   private static final int MESSAGE_BYTES = 24;
 
   private static final int TUPLE_HEADER_BYTES = 5;
-  private static final int USUAL_BUFFER_BYTES = 64 << 10;
 
   private final OpenTransactions transactions;
-  private final RowPrinter printer;
-  private final int largestRowBytes;
-  private ByteWriter buffer = new ByteWriter(USUAL_BUFFER_BYTES);
 
-  ChangeDecoder(OpenTransactions transactions, Lz4Decompressor lz4, int largestRowBytes) {
+  private final int largestRowBytes;
+
+  ChangeDecoder(OpenTransactions transactions, int largestRowBytes) {
     this.transactions = transactions;
     this.largestRowBytes = largestRowBytes;
-    printer = new RowPrinter(lz4, largestRowBytes);
   }
 
   void heap(WalRecord record, LayoutIndex layouts) {
@@ -146,14 +146,14 @@ final class ChangeDecoder {
     requireKnownForm(kind, flags, record);
     switch (kind) {
       case INSERT -> {
-        Change change = insert(record, 0, record.blockLength(), table, transaction);
+        Change change = insert(record, 0, record.blockLength(), table, transaction.toast(), true);
         if ((flags & INSERT_SPECULATIVE) != 0) {
           transaction.setSpeculativeInsert(change);
         } else {
           transaction.add(change);
         }
       }
-      case MULTI_INSERT -> multiInsert(record, table, transaction);
+      case MULTI_INSERT -> multiInsert(record, flags, table, transaction);
       case UPDATE -> transaction.add(update(record, flags, table, transaction));
       case DELETE -> transaction.add(delete(record, flags, table));
     }
@@ -171,60 +171,69 @@ final class ChangeDecoder {
     }
   }
 
-  private Change insert(
-      WalRecord record, int offset, int length, TableLayout table, OpenTransaction transaction) {
-    ByteWriter message = begin(record.start(), 'I').int32(table.oid()).int8('N');
-    int index = record.blockIndex(offset, length);
-    printer.printInserted(table, record.bytes(), index, length, transaction.toast(), message);
-    return new Change(record.xid(), table, message.toArray());
+  private static Change insert(
+      WalRecord record,
+      int offset,
+      int length,
+      TableLayout table,
+      ToastValues toast,
+      boolean countsToast) {
+    byte[] row = copy(record, record.blockIndex(offset, length), length);
+    return new Change.Row(
+        Kind.INSERT,
+        record.xid(),
+        record.start(),
+        table,
+        null,
+        row,
+        toast,
+        countsToast ? toast.heldBytes() : 0);
   }
 
-  private void multiInsert(WalRecord record, TableLayout table, OpenTransaction transaction) {
-    long limit = transaction.changeBytes() + 2L * largestRowBytes;
+  private static void multiInsert(
+      WalRecord record, int flags, TableLayout table, OpenTransaction transaction) {
     int offset = 0;
     for (int left = record.mainUint16(2); left > 0; left--) {
       offset += offset & 1; // Each tuple begins at an even offset, with the length of its data.
       int length =
           TUPLE_HEADER_BYTES + LittleEndian.uint16(record.bytes(), record.blockIndex(offset, 2));
-      transaction.add(insert(record, offset + 2, length, table, transaction));
+      boolean last = left == 1 && (flags & INSERT_LAST_IN_MULTI) != 0;
+      transaction.add(insert(record, offset + 2, length, table, transaction.toast(), last));
       offset += 2 + length;
-      if (transaction.changeBytes() > limit) {
-        throw record.undecodable(
-            Reason.TOO_LARGE, "has rows with more text than the decoder may hold");
-      }
     }
     if (offset != record.blockLength()) {
       throw record.malformed("has bytes after its last row");
     }
   }
 
-  private Change update(
+  private static Change update(
       WalRecord record, int flags, TableLayout table, OpenTransaction transaction) {
-    ByteWriter message = begin(record.start(), 'U').int32(table.oid());
-    if ((flags & (UPDATE_HAS_OLD_ROW | UPDATE_HAS_OLD_KEY)) != 0) {
-      printOld(record, UPDATE_BYTES, (flags & UPDATE_HAS_OLD_ROW) != 0, table, message);
-    }
-    int length = record.blockLength();
-    int index = record.blockIndex(0, length);
-    printer.printUpdated(
-        table, record.bytes(), index, length, transaction.toast(), message.int8('N'));
-    return new Change(record.xid(), table, message.toArray());
+    byte[] before =
+        (flags & (UPDATE_HAS_OLD_ROW | UPDATE_HAS_OLD_KEY)) == 0
+            ? null
+            : oldRow(record, UPDATE_BYTES, (flags & UPDATE_HAS_OLD_ROW) != 0, table);
+    byte[] after = copy(record, record.blockIndex(0, record.blockLength()), record.blockLength());
+    ToastValues toast = transaction.toast();
+    return new Change.Row(
+        Kind.UPDATE, record.xid(), record.start(), table, before, after, toast, toast.heldBytes());
   }
 
-  private Change delete(WalRecord record, int flags, TableLayout table) {
-    ByteWriter message = begin(record.start(), 'D').int32(table.oid());
-    printOld(record, DELETE_BYTES, (flags & DELETE_HAS_OLD_ROW) != 0, table, message);
-    return new Change(record.xid(), table, message.toArray());
+  private static Change delete(WalRecord record, int flags, TableLayout table) {
+    byte[] before = oldRow(record, DELETE_BYTES, (flags & DELETE_HAS_OLD_ROW) != 0, table);
+    return new Change.Row(
+        Kind.DELETE, record.xid(), record.start(), table, before, null, ToastValues.NONE, 0);
   }
 
-  private void printOld(
-      WalRecord record, int offset, boolean wholeRow, TableLayout table, ByteWriter message) {
+  private static byte[] oldRow(WalRecord record, int offset, boolean wholeRow, TableLayout table) {
     if (wholeRow != table.hasFullIdentity()) {
       throw record.undecodable(Reason.MALFORMED_ROW, "has another replica identity than its table");
     }
     int length = record.mainLength() - offset;
-    message.int8(wholeRow ? 'O' : 'K');
-    printer.printOld(table, record.bytes(), record.mainIndex(offset, length), length, message);
+    return copy(record, record.mainIndex(offset, length), length);
+  }
+
+  private static byte[] copy(WalRecord record, int index, int length) {
+    return Arrays.copyOfRange(record.bytes(), index, index + length);
   }
 
   private void confirm(WalRecord record, LayoutIndex layouts) {
@@ -254,9 +263,7 @@ final class ChangeDecoder {
     transaction.writes().addTruncate();
     if (!published.isEmpty() && !transaction.isUndecodable()) {
       // The tables are not described: the transaction may have altered them, and no row follows.
-      ByteWriter message = begin(record.start(), 'T').int32(published.size()).int8(options);
-      published.forEach(message::int32);
-      transaction.add(new Change(record.xid(), null, message.toArray()));
+      transaction.add(new Change.Truncate(record.xid(), new Lsn(record.start()), published));
     }
   }
 
@@ -272,13 +279,13 @@ final class ChangeDecoder {
       return;
     }
     try {
-      transaction.add(new Change(record.xid(), null, printMessage(record)));
+      transaction.add(message(record));
     } catch (UndecodableWalException undecodable) {
       transaction.markUndecodable(record.xid(), undecodable);
     }
   }
 
-  private byte[] printMessage(WalRecord record) {
+  private static Change message(WalRecord record) {
     int length = record.mainLength() - MESSAGE_BYTES;
     int prefix = record.mainIndex(MESSAGE_BYTES, length);
     int prefixLength = 1; // With its terminating zero.
@@ -291,19 +298,10 @@ final class ChangeDecoder {
         || record.mainInt64(16) != contentLength) {
       throw record.malformed("is a logical message whose lengths do not add up");
     }
-    return begin(record.end(), 'M')
-        .flag(true)
-        .int64(record.end())
-        .bytes(record.bytes(), prefix, prefixLength)
-        .int32(contentLength)
-        .bytes(record.bytes(), prefix + prefixLength, contentLength)
-        .toArray();
-  }
-
-  private ByteWriter begin(long lsn, char tag) {
-    if (buffer.array().length > 16 * USUAL_BUFFER_BYTES) {
-      buffer = new ByteWriter(USUAL_BUFFER_BYTES);
-    }
-    return PgOutputWriter.begin(buffer, lsn, tag);
+    return new Change.Message(
+        record.xid(),
+        new Lsn(record.end()),
+        new String(record.bytes(), prefix, prefixLength - 1, UTF_8),
+        new String(record.bytes(), prefix + prefixLength, contentLength, UTF_8));
   }
 }

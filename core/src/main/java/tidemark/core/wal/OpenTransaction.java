@@ -2,10 +2,10 @@ package tidemark.core.wal;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.EnumSet;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -54,7 +54,7 @@ final class OpenTransaction {
   private int undecodableXid;
 
   /** The tables described in streamed blocks; null until the first block. */
-  private Set<TableLayout> described;
+  private Map<Integer, TableLayout> described;
 
   private int highestStreamedXid;
 
@@ -82,6 +82,10 @@ final class OpenTransaction {
     if (kind != null) {
       catalogs.add(kind);
     }
+  }
+
+  boolean wroteAnyCatalog() {
+    return wroteAnyCatalog;
   }
 
   /** The writes to catalogs so far may not have been recognized for what they are. */
@@ -216,15 +220,15 @@ final class OpenTransaction {
     return described != null;
   }
 
-  /** Notes that a change is being streamed. Returns whether its table must be described first. */
-  boolean markStreamed(Change change) {
+  /** Notes that a change is being streamed. Returns the tables described so far, by OID. */
+  Map<Integer, TableLayout> markStreamed(Change change) {
     if (described == null) {
-      described = Collections.newSetFromMap(new IdentityHashMap<>());
+      described = new HashMap<>();
     }
     if (change.xid() - highestStreamedXid > 0) {
       highestStreamedXid = change.xid();
     }
-    return change.table() != null && described.add(change.table());
+    return described;
   }
 
   /** Gives back the memory of a transaction that has ended. */

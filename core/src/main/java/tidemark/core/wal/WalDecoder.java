@@ -3,13 +3,15 @@ package tidemark.core.wal;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.tuple.Lz4Decompressor;
+import tidemark.core.wal.tuple.RowPrinter;
 import tidemark.core.wal.tuple.SourceLayouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
 /**
- * Decodes the physical WAL into the messages that a walsender with {@code pgoutput} would send:
+ * Decodes the physical WAL into the events that a walsender with {@code pgoutput} would send:
  * protocol version 2, with streaming and logical messages. For one thread only.
  *
  * <p>The caller alternates between {@link #feed} and calling {@link #poll} until that returns null.
@@ -22,8 +24,8 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
  * output.
  */
 public final class WalDecoder {
-  /** A transaction is streamed once it has this much, as with the walsender's settings. */
-  private static final int FIRST_BLOCK_BYTES = 4 << 20;
+  /** A transaction is streamed once it has this much. */
+  private static final int FIRST_BLOCK_BYTES = 1 << 20;
 
   /** Later blocks are small, since other transactions' commits wait behind them. */
   private static final int LATER_BLOCK_BYTES = 256 << 10;
@@ -52,7 +54,8 @@ public final class WalDecoder {
   private final StartPositionCheck startCheck;
   private final OpenTransactions transactions;
   private final ChangeDecoder changes;
-  private final PgOutputWriter output = new PgOutputWriter();
+  private final EventWriter output = new EventWriter();
+  private final RowPrinter printer;
   private final long deliverAfter;
   private LayoutIndex layouts;
   private long decodedUpTo;
@@ -119,7 +122,8 @@ public final class WalDecoder {
             xid ->
                 !printsRows
                     || (snapshotIsPast && !reader.hasReached(readAt) && snapshot.sees(xid)));
-    changes = new ChangeDecoder(transactions, lz4, largestRowBytes);
+    changes = new ChangeDecoder(transactions, largestRowBytes);
+    printer = new RowPrinter(lz4, largestRowBytes);
   }
 
   /**
@@ -140,11 +144,24 @@ public final class WalDecoder {
   }
 
   /**
-   * Returns the next replication message, or null if that takes more WAL.
+   * Returns the next event, or null if that takes more WAL.
    *
    * @throws UndecodableWalException at a doubt, and at every later call
    */
-  public byte[] poll() {
+  public SourceEvent poll() {
+    PendingEvent next = pollUnprinted();
+    try {
+      return next == null ? null : next.print(printer);
+    } catch (UndecodableWalException e) {
+      undecodable = e;
+      throw e;
+    }
+  }
+
+  /**
+   * As {@link #poll}, for a caller that prints the rows itself, and stops at one that it cannot.
+   */
+  public PendingEvent pollUnprinted() {
     if (undecodable != null) {
       throw undecodable;
     }
@@ -176,7 +193,7 @@ public final class WalDecoder {
    * null or thrown, no later commit has.
    */
   public Lsn decodedUpTo() {
-    return new Lsn(decodedUpTo);
+    return new Lsn(Math.max(decodedUpTo, output.lastCommitPolled()));
   }
 
   /**
@@ -264,7 +281,7 @@ public final class WalDecoder {
       case WalRecord.STANDBY -> {
         if (record.info() == RUNNING_TRANSACTIONS) {
           startCheck.runningTransactions(record);
-          abortCrashed(record.mainInt32(OLDEST_RUNNING_OFFSET), record.end());
+          abortCrashed(record.mainInt32(OLDEST_RUNNING_OFFSET));
         }
       }
       case WalRecord.DATABASE -> databaseRecord(record);
@@ -343,7 +360,7 @@ public final class WalDecoder {
         transaction.catalogs().addAll(owner.catalogs());
         transaction.markUndecodable(
             commit.xid(), reader.record().unsupported("commits changes from before the start"));
-        discard(owner, commit.lsn());
+        discard(owner);
       }
     }
     startCheck.account(commit.xid());
@@ -403,7 +420,7 @@ public final class WalDecoder {
       output.commit(transaction, commit);
       transactions.remove(transaction);
     } else {
-      discard(transaction, commit.lsn());
+      discard(transaction);
     }
   }
 
@@ -421,24 +438,24 @@ public final class WalDecoder {
     if (transaction == null) {
       return;
     } else if (abort.xid() - transaction.xid() <= 0) {
-      discard(transaction, abort.lsn());
+      discard(transaction);
     } else if (transactions.rollBack(transaction, abort.xid())) {
-      output.abort(transaction.xid(), abort.xid(), abort.lsn());
+      output.abort(transaction.xid(), abort.xid());
     }
   }
 
   /** A crash ends transactions without an abort record. */
-  private void abortCrashed(int oldestRunning, long lsn) {
+  private void abortCrashed(int oldestRunning) {
     for (OpenTransaction transaction : List.copyOf(transactions.all())) {
       if (transaction.xid() - oldestRunning < 0) {
-        discard(transaction, lsn);
+        discard(transaction);
       }
     }
   }
 
-  private void discard(OpenTransaction transaction, long lsn) {
+  private void discard(OpenTransaction transaction) {
     if (transaction.isStreamed()) {
-      output.abort(transaction.xid(), transaction.xid(), lsn);
+      output.abort(transaction.xid(), transaction.xid());
     }
     transactions.remove(transaction);
   }

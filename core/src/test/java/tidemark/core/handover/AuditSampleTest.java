@@ -2,7 +2,6 @@ package tidemark.core.handover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.OptionalInt;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
@@ -15,7 +14,7 @@ class AuditSampleTest {
   void emptyTransactionsAndThoseBeyondTheSampleDoNotCount() {
     commit(ours, 200, "ab");
     commit(ours, 300, "");
-    ours.add(Messages.begin(9, 400));
+    ours.add(Events.insert(9, 1, 'x'));
     commit(theirs, 200, "ab");
     commit(theirs, 400, "c");
     assertThat(ours.compareWith(theirs)).isEmpty();
@@ -38,12 +37,22 @@ class AuditSampleTest {
         .contains(new AuditSample.Difference(new Lsn(200), Set.of(1, 2)));
   }
 
+  @Test
+  void aTransactionThatWasRolledBackAndSentAgainCountsOnce() {
+    ours.add(Events.insert(9, 1, 'a'));
+    ours.add(Events.abort(9));
+    commit(ours, 200, "a");
+    commit(theirs, 200, "a");
+
+    assertThat(ours.compareWith(theirs)).isEmpty();
+  }
+
   /** The first value goes into table 1, and so on. */
   private static void commit(AuditSample sample, long lsn, String values) {
-    sample.add(Messages.begin(9, lsn));
+
     for (int i = 0; i < values.length(); i++) {
-      sample.add(Messages.insert(OptionalInt.empty(), i + 1, values.charAt(i)));
+      sample.add(Events.insert(9, i + 1, values.charAt(i)));
     }
-    sample.add(Messages.commit(lsn));
+    sample.add(Events.commit(9, lsn));
   }
 }

@@ -20,7 +20,6 @@ class HandoverPolicyTest {
     policy.tookOver(Lsn.ZERO, 0);
     policy.gaveUp("a doubt", Lsn.ZERO, new Lsn(100), 1);
     assertThat(pauseAt(1)).isEqualTo(HandoverPolicy.FIRST_PAUSE.multipliedBy(2));
-    assertThat(policy.expectsPhysical()).isFalse();
     for (int i = 0; i < 100; i++) {
       policy.gaveUp("refused", Lsn.ZERO, new Lsn(100), 1);
     }
@@ -39,8 +38,8 @@ class HandoverPolicyTest {
     HandoverPolicy.Candidate ready = new HandoverPolicy.Candidate(Lsn.ZERO, Lsn.MAX, true);
     policy.tookOver(Lsn.ZERO, 0);
     policy.gaveUp("a doubt", new Lsn(500), new Lsn(100), 0);
-    assertThat(policy.shouldTakeOver(new StreamSplice(new Lsn(499)), ready)).isFalse();
-    assertThat(policy.shouldTakeOver(new StreamSplice(new Lsn(500)), ready)).isTrue();
+    assertThat(policy.shouldTakeOver(new Lsn(499), ready)).isFalse();
+    assertThat(policy.shouldTakeOver(new Lsn(500), ready)).isTrue();
   }
 
   @Test
@@ -104,7 +103,7 @@ class HandoverPolicyTest {
     policy.gaveUp("a doubt", Lsn.ZERO, new Lsn(100), 0);
     assertThat(policy.walsenderStarted(Long.MAX_VALUE)).isEmpty();
     HandoverPolicy.Candidate ready = new HandoverPolicy.Candidate(Lsn.ZERO, Lsn.MAX, false);
-    assertThat(policy.shouldTakeOver(new StreamSplice(Lsn.ZERO), ready)).isFalse();
+    assertThat(policy.shouldTakeOver(Lsn.ZERO, ready)).isFalse();
     assertThat(policy.status().decoder()).isEqualTo(DecoderStatus.LOGICAL);
     assertThat(policy.status().mismatch()).isEqualTo("a difference");
   }

@@ -8,12 +8,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 
 /**
@@ -55,7 +54,7 @@ class HandoverSimulationTest {
     private final int streamedFrom;
     private final Map<Integer, List<Integer>> buffered = new HashMap<>();
     private final List<Integer> streamed = new ArrayList<>();
-    private final Queue<byte[]> output = new ArrayDeque<>();
+    private final Queue<WalEvent> output = new ArrayDeque<>();
     private int next;
 
     /** It cannot decode the commit that ends here. */
@@ -92,29 +91,21 @@ class HandoverSimulationTest {
       } else if (record.kind() == Kind.COMMIT && record.end() > deliverAfter.bits()) {
         commit(record, rows);
       } else if (streamed.contains(xid)) {
-        output.add(PgOutput.abort(new WalEvent.Context(xid, 0)));
+        output.add(Events.abort(xid));
       }
       if (next % 3 == 0 || next == wal.size()) {
-        output.add(PgOutput.keepalive(decoded().max(deliverAfter)));
+        output.add(new WalEvent.Keepalive(decoded().max(deliverAfter)));
       }
     }
 
     private void commit(WalRecord record, List<Integer> rows) {
-      if (streamed.contains(record.xid())) {
-        stream(record.xid(), rows);
-        output.add(Messages.streamCommit(record.xid(), record.end()));
-      } else {
-        output.add(Messages.begin(record.xid(), record.end()));
-        rows.forEach(row -> output.add(Messages.insert(OptionalInt.empty(), row, 'x')));
-        output.add(Messages.commit(record.end()));
-      }
+      stream(record.xid(), rows);
+      output.add(Events.commit(record.xid(), record.end()));
     }
 
     private void stream(int xid, List<Integer> rows) {
       streamed.add(xid);
-      output.add(Messages.streamStart(xid));
-      rows.forEach(row -> output.add(Messages.insert(OptionalInt.of(xid), row, 'x')));
-      output.add(Messages.streamStop());
+      rows.forEach(row -> output.add(Events.insert(xid, row, 'x')));
       rows.clear();
     }
   }
@@ -127,7 +118,7 @@ class HandoverSimulationTest {
     private final Map<Integer, List<Integer>> open = new HashMap<>();
     private final HandoverPolicy policy = new HandoverPolicy();
     private final StreamSplice splice = new StreamSplice(Lsn.ZERO);
-    private final PgOutput capture = new PgOutput();
+
     private Decoder walsender;
     private Decoder physical;
     private boolean physicalAtWork;
@@ -168,7 +159,7 @@ class HandoverSimulationTest {
       int steps = 0;
       Lsn end = new Lsn(wal.get(wal.size() - 1).end());
       // A decoder that takes over at the very end may still have repeats to take back.
-      while (!splice.delivered().covers(end) || splice.isStreaming() || !splice.canCut()) {
+      while (!splice.delivered().covers(end) || !splice.isBetweenTransactions()) {
         assertThat(++steps).as("steps without reaching the end").isLessThan(50_000);
         now += Duration.ofMillis(random.nextInt(longestStepMillis)).toNanos();
         if (physical == null && now >= retryNanos) {
@@ -197,7 +188,7 @@ class HandoverSimulationTest {
     private void decide() {
       if (physical == null) {
         return;
-      } else if ((random.nextInt(60) == 0 || isExhausted()) && splice.canCut()) {
+      } else if (random.nextInt(60) == 0 || isExhausted()) {
         if (mayFailAudit && random.nextInt(10) == 0) {
           policy.turnOff("a difference");
         }
@@ -210,7 +201,7 @@ class HandoverSimulationTest {
         }
       } else if (!physicalAtWork
           && policy.shouldTakeOver(
-              splice,
+              splice.delivered(),
               new HandoverPolicy.Candidate(
                   physical.deliverAfter, physical.decoded(), isBlocked()))) {
         policy.tookOver(splice.delivered(), now);
@@ -241,14 +232,11 @@ class HandoverSimulationTest {
         decoder.readRecord();
         return;
       }
-      byte[] passed = splice.pass(decoder.output.remove());
-      if (passed != null) {
-        receive(passed);
-      }
+      receive(splice.pass(SourceEvent.of(decoder.output.remove())));
     }
 
-    private void receive(byte[] message) {
-      WalEvent event = capture.decode(message).orElse(null);
+    private void receive(SourceEvent next) {
+      WalEvent event = next.event();
       if (event instanceof WalEvent.Insert row) {
         open.computeIfAbsent(row.context().xid(), unused -> new ArrayList<>()).add(row.table());
       } else if (event instanceof WalEvent.Abort abort) {

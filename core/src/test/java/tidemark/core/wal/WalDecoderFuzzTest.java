@@ -4,19 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.wal.SyntheticWal.DATABASE;
 import static tidemark.core.wal.SyntheticWal.START;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fuzzer;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.SyntheticWal.Draft;
 import tidemark.core.wal.tuple.SourceLayouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
 
 /** Whatever the bytes, the decoder may only give up: no other exception, and no huge allocation. */
-@SuppressWarnings("ByteBufferBackingArray") // The decoder gives each message an array of its own.
 class WalDecoderFuzzTest {
   private static final SourceLayouts LAYOUTS = SyntheticWal.layouts();
   private static final int ROUNDS = Fuzzer.ROUNDS / 5;
@@ -46,18 +44,18 @@ class WalDecoderFuzzTest {
   void theUndamagedWalIsDecodedUpToItsSchemaChange() {
     String tags =
         decode(walOf(RECORDS), new Fuzzer(0)).stream()
-            .map(message -> Character.toString(PgOutput.tagOf(message.array())))
+            .map(message -> message.substring(0, 1))
             .collect(Collectors.joining());
-    assertThat(tags).isEqualTo("BRIIUDIIIMCBIC");
+    assertThat(tags).isEqualTo("RIIUDIIILCIC");
   }
 
   @Test
   void damagedPagesGiveAPrefixOfTheRightMessages() {
     byte[] wal = walOf(RECORDS);
-    List<ByteBuffer> right = decode(wal, new Fuzzer(0));
+    List<String> right = decode(wal, new Fuzzer(0));
     for (int seed = 0; seed < ROUNDS; seed++) {
       Fuzzer fuzzer = new Fuzzer(seed);
-      List<ByteBuffer> messages = decode(fuzzer.damage(wal), fuzzer);
+      List<String> messages = decode(fuzzer.damage(wal), fuzzer);
       assertThat(messages).as("seed %d", seed).isEqualTo(right.subList(0, messages.size()));
     }
   }
@@ -71,8 +69,9 @@ class WalDecoderFuzzTest {
         int index = fuzzer.below(records.size());
         records.set(index, damage(records.get(index), fuzzer));
       } while (fuzzer.below(3) == 0);
-      PgOutput protocol = new PgOutput();
-      decode(walOf(records), fuzzer).forEach(message -> protocol.decode(message.array()));
+      assertThat(decode(walOf(records), fuzzer))
+          .as("seed %d", seed)
+          .noneMatch(event -> event.contains("savepoint=-"));
     }
   }
 
@@ -98,20 +97,20 @@ class WalDecoderFuzzTest {
    * Feeds pieces of random size, and returns the messages up to the first record that cannot be
    * decoded.
    */
-  private static List<ByteBuffer> decode(byte[] wal, Fuzzer fuzzer) {
+  private static List<String> decode(byte[] wal, Fuzzer fuzzer) {
     return Fuzzer.decoded(wal, () -> decodeUnwatched(wal, fuzzer)).orElseThrow();
   }
 
-  private static List<ByteBuffer> decodeUnwatched(byte[] wal, Fuzzer fuzzer) {
+  private static List<String> decodeUnwatched(byte[] wal, Fuzzer fuzzer) {
     WalDecoder decoder =
         new WalDecoder(LAYOUTS, (block, offset, length, target) -> -1, START, START, 1 << 20);
-    List<ByteBuffer> messages = new ArrayList<>();
+    List<String> messages = new ArrayList<>();
     try {
       for (int from = 0; from < wal.length; ) {
         int to = Math.min(wal.length, from + 1 + fuzzer.below(1 << fuzzer.below(14)));
         decoder.feed(START.bits() + from, wal, from, to);
-        for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
-          messages.add(ByteBuffer.wrap(message));
+        for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
+          messages.add(EventText.whole(event));
         }
         from = to;
       }

@@ -7,7 +7,7 @@ import static tidemark.core.wal.SyntheticWal.START;
 
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.SyntheticWal.Draft;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
@@ -39,8 +39,8 @@ class WalDecoderMemoryTest {
       write(SyntheticWal.insert(10, 0, 8000));
     }
     write(SyntheticWal.commit(10));
-    assertThat(counts['S']).isPositive();
-    assertThat(counts['c']).isZero();
+    assertThat(counts['I']).isPositive();
+    assertThat(counts['C']).isZero();
     assertThat(counts['A']).isOne();
   }
 
@@ -91,8 +91,8 @@ class WalDecoderMemoryTest {
     long lsn = wal.unreadStart();
     byte[] bytes = wal.take();
     decoder.feed(lsn, bytes, 0, bytes.length);
-    for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
-      counts[PgOutput.tagOf(message)]++;
+    for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
+      counts[EventText.tag(event)]++;
     }
   }
 

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.SyntheticWal.Draft;
 import tidemark.core.wal.tuple.Lz4Decompressor;
 import tidemark.core.wal.tuple.SourceLayouts;
@@ -41,7 +41,7 @@ class WalDecoderStartTest {
   @Test
   void aTransactionThatWritesAfterTheStartIsKnownToBeOpen() {
     List<Draft> before = List.of(runningTransactions(10), insert(10, 0, 1));
-    assertThat(decode(ALL_BUT_10, before, insert(20, 0, 1), commit(20))).isEqualTo("BRIC");
+    assertThat(decode(ALL_BUT_10, before, insert(20, 0, 1), commit(20))).isEqualTo("RIC");
   }
 
   @Test
@@ -59,7 +59,7 @@ class WalDecoderStartTest {
 
     // This one began after the start, and so is known to have written no watched catalog.
     List<Draft> later = List.of(runningTransactions(9), insert(11, 0, 1), commitOfCatalogWrite(10));
-    assertThat(decode(ALL_BUT_11, later, commit(11))).isEqualTo("BRIC");
+    assertThat(decode(ALL_BUT_11, later, commit(11))).isEqualTo("RIC");
   }
 
   @Test
@@ -83,7 +83,7 @@ class WalDecoderStartTest {
       decoder = new WalDecoder(layouts, NO_LZ4, START, changed, 1 << 20);
       decoder.requireUnchangedAfter(changed);
       assertThat(decoder.layoutsHoldSince()).isEqualTo(Lsn.MAX);
-      assertThat(tags(bytes)).isEqualTo("BRIC");
+      assertThat(tags(bytes)).isEqualTo("RIC");
       assertThat(decoder.layoutsHoldSince()).isEqualTo(wal.end());
 
       decoder = new WalDecoder(layouts, NO_LZ4, START, changed, 1 << 20);
@@ -139,8 +139,8 @@ class WalDecoderStartTest {
   private String tags(byte[] bytes) {
     decoder.feed(START.bits(), bytes, 0, bytes.length);
     StringBuilder tags = new StringBuilder();
-    for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
-      tags.append((char) PgOutput.tagOf(message));
+    for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
+      tags.append(EventText.tag(event));
     }
     return tags.toString();
   }

@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import tidemark.core.source.WalEvent;
 import tidemark.lab.StartsEarly;
 import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
@@ -246,7 +247,7 @@ class DatabaseAccessTest {
         Source.Snapshot snapshot = source.snapshot(scope, "0123456789ab", ++attempt);
         Source.Stream stream = source.wal(scope, snapshot.slot()).from(snapshot.lsn());
         either.execute("INSERT INTO t VALUES (" + attempt + ")");
-        await().atMost(TIMEOUT).until(() -> stream.next()[0] == 'w');
+        await().atMost(TIMEOUT).until(() -> stream.next().event() instanceof WalEvent.Insert);
         assertThat(
                 either.rows(
                     "SELECT ssl FROM pg_stat_ssl JOIN pg_replication_slots ON pid = active_pid"

@@ -41,9 +41,8 @@ class PhysicalDecodingTest {
   private static final String PHYSICAL_READER =
       "SELECT pid FROM pg_stat_replication WHERE application_name ^@ 'tidemark physical'";
 
-  /** One transaction that alters a table and then writes to it. The walsender has to decode it. */
-  private static final String DOUBT =
-      "ALTER TABLE notes ADD COLUMN %1$s int DEFAULT 7; INSERT INTO notes (body, %1$s) VALUES ('%1$s', 8)";
+  /** A row with a value that only the walsender can print. */
+  private static final String DOUBT = "INSERT INTO notes (body, query) VALUES ('%s', 'a & b')";
 
   @SideBySide
   @Test
@@ -54,7 +53,7 @@ class PhysicalDecodingTest {
                 createSource(
                     server,
                     Transfers.SCHEMA
-                        + "; CREATE TABLE notes (id serial PRIMARY KEY, body text)"))) {
+                        + "; CREATE TABLE notes (id serial PRIMARY KEY, body text, query tsquery)"))) {
       Database source = replication.source();
       try (Transfers load = new Transfers(replication)) {
         awaitPhysical(replication, load);
@@ -76,7 +75,7 @@ class PhysicalDecodingTest {
                   assertThat(decoding(replication).path("fallbacks").asLong())
                       .isGreaterThan(fallbacks));
           assertThat(decoding(replication).path("last_fallback").asText())
-              .contains("public.notes", "more columns than its layout");
+              .contains("public.notes", "tsquery");
           awaitPhysical(replication, load);
 
           replication.run().kill();

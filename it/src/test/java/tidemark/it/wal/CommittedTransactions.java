@@ -1,107 +1,124 @@
 package tidemark.it.wal;
 
 import com.google.common.hash.Hashing;
-import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.log.Tuple;
+import tidemark.core.source.SourceEvent;
+import tidemark.core.source.WalEvent;
 
 /**
- * Puts a stream of {@code pgoutput} messages into a form that does not depend on the connection:
- * whether a transaction was streamed, and when its tables were described. Nothing else is lost.
+ * Puts a stream of one decoder's events into a form that does not depend on the connection: whether
+ * a transaction was streamed, and when its tables were described. Nothing else is lost.
  */
 final class CommittedTransactions {
   private static final int LONGEST_QUOTED_BYTES = 200;
 
-  private record Line(int xid, String text) {}
+  private record Line(int savepoint, String text) {}
 
-  private final PgOutput protocolCheck = new PgOutput();
   private final NavigableMap<Lsn, List<String>> byCommit = new TreeMap<>();
   private final Map<Integer, List<Line>> open = new HashMap<>();
   private final Map<Integer, String> relations = new HashMap<>();
-  private final Map<Integer, Map<Integer, String>> streamedRelations = new HashMap<>();
-  private int xid;
-  private boolean inBlock;
+  private final Map<Integer, Map<Integer, String>> ownRelations = new HashMap<>();
+
+  /** The open transactions that another's events have interrupted. */
+  private final Set<Integer> streamed = new HashSet<>();
+
   private int streamedCommits;
   private int streamedSavepointAborts;
 
-  void add(byte[] message) {
-    protocolCheck.decode(message);
-    ByteBuffer in = ByteBuffer.wrap(message);
-    Lsn lsn = new Lsn(in.getLong(1));
-    in.position(PgOutput.BODY_OFFSET);
-    char tag = (char) PgOutput.tagOf(message);
-    switch (tag) {
-      case 'B' -> {
-        xid = in.getInt(PgOutput.BODY_OFFSET + 16);
-        open.put(xid, new ArrayList<>(List.of(new Line(xid, "B " + quote(in)))));
-      }
-      case 'S' -> {
-        xid = in.getInt();
-        inBlock = true;
-        if (in.get() == 1) {
-          open.put(xid, new ArrayList<>());
-          streamedRelations.put(xid, new HashMap<>());
-        }
-      }
-      case 'E' -> inBlock = false;
-      case 'C' -> commit(lsn, in);
-      case 'c' -> commitStreamed(lsn, in);
-      case 'A' -> abort(in.getInt(), in.getInt());
-      case 'O', 'Y' -> {}
-      default -> change(tag, lsn, in);
+  void add(SourceEvent next) {
+    if (next.event() instanceof WalEvent.Content content) {
+      add(content, next.at());
+    } else if (next.event() instanceof WalEvent.Commit commit) {
+      commit(commit);
+    } else if (next.event() instanceof WalEvent.Abort abort) {
+      abort(abort.context());
     }
   }
 
-  private void change(char tag, Lsn lsn, ByteBuffer in) {
-    int subXid = inBlock ? in.getInt() : xid;
-    Map<Integer, String> described = inBlock ? streamedRelations.get(xid) : relations;
-    int table = in.getInt(in.position());
-    if (tag == 'R') {
-      described.put(table, Hashing.sha256().hashBytes(in).toString().substring(0, 12));
-    } else if (tag != 'M' || in.get(in.position()) == 1) { // Only transactional messages.
-      String relation = "IUD".indexOf(tag) < 0 ? "" : " described as " + described.get(table);
-      open.get(xid).add(new Line(subXid, tag + " at " + lsn + relation + " " + quote(in)));
+  private void add(WalEvent.Content content, Lsn at) {
+    int xid = content.context().xid();
+    List<Line> lines = open.computeIfAbsent(xid, unused -> new ArrayList<>());
+    Map<Integer, String> own = ownRelations.computeIfAbsent(xid, unused -> new HashMap<>());
+    String text = content.getClass().getSimpleName() + " at " + at + " ";
+    if (content instanceof WalEvent.Relation relation) {
+      own.put(
+          relation.table(),
+          quote((relation.name() + relation.attributes()).getBytes(StandardCharsets.UTF_8)));
+      return;
+    } else if (content instanceof WalEvent.Row row) {
+      text +=
+          row.table()
+              + " described as "
+              + own.getOrDefault(row.table(), relations.get(row.table()))
+              + " "
+              + quote(row.row());
+      if (row instanceof WalEvent.Update update) {
+        text += " at " + update.at() + " from " + update.before().map(CommittedTransactions::quote);
+      }
+    } else if (content instanceof WalEvent.Truncate truncate) {
+      text += truncate.at() + " " + truncate.tables();
+    } else if (content instanceof WalEvent.LogicalMessage message) {
+      text +=
+          message.at()
+              + " "
+              + message.prefix()
+              + " "
+              + quote(message.content().getBytes(StandardCharsets.UTF_8));
     }
+    lines.add(new Line(content.context().savepoint(), text));
   }
 
-  private void commitStreamed(Lsn lsn, ByteBuffer in) {
-    xid = in.getInt();
-    streamedCommits++;
-    ByteBuffer begin = ByteBuffer.allocate(20);
-    begin.putLong(in.getLong(in.position() + 1)).putLong(in.getLong(in.position() + 17));
-    open.get(xid).add(0, new Line(xid, "B " + quote(begin.putInt(xid).flip())));
-    commit(lsn, in);
-  }
-
-  private void commit(Lsn lsn, ByteBuffer in) {
-    List<String> lines = new ArrayList<>(open.remove(xid).stream().map(Line::text).toList());
-    lines.add("C " + quote(in));
+  private void commit(WalEvent.Commit commit) {
+    int xid = commit.xid();
+    Lsn lsn = commit.commit().lsn();
+    List<String> lines =
+        new ArrayList<>(open.getOrDefault(xid, List.of()).stream().map(Line::text).toList());
+    lines.add("Commit of " + xid + " at " + lsn + " and " + commit.commit().micros());
+    streamedCommits += streamed.contains(xid) ? 1 : 0;
+    relations.putAll(ownRelations.getOrDefault(xid, Map.of()));
+    forget(xid);
+    streamed.addAll(open.keySet());
     if (!byCommit.isEmpty() && byCommit.lastKey().covers(lsn)) {
       throw new AssertionError("the commit at " + lsn + " is repeated or out of order");
-    } else if (lines.size() > 2) {
+    } else if (lines.size() > 1) {
       byCommit.put(lsn, lines);
     }
   }
 
-  private void abort(int top, int subXid) {
-    if (top == subXid) {
-      open.remove(top);
+  private void abort(WalEvent.Context context) {
+    if (context.savepoint() == 0) {
+      forget(context.xid());
     } else {
       streamedSavepointAborts++;
-      open.get(top).removeIf(line -> line.xid() - subXid >= 0);
+      open.get(context.xid()).removeIf(line -> line.savepoint() >= context.savepoint());
     }
   }
 
-  private static String quote(ByteBuffer in) {
-    byte[] bytes = new byte[in.remaining()];
-    in.duplicate().get(bytes);
+  private void forget(int xid) {
+    open.remove(xid);
+    ownRelations.remove(xid);
+    streamed.remove(xid);
+  }
+
+  private static String quote(Tuple row) {
+    ByteWriter bytes = new ByteWriter(row.sizeBytes());
+    row.writeTo(bytes);
+    return quote(bytes.toArray());
+  }
+
+  private static String quote(byte[] bytes) {
     return bytes.length <= LONGEST_QUOTED_BYTES
         ? HexFormat.of().formatHex(bytes)
         : bytes.length + " bytes, " + Hashing.sha256().hashBytes(bytes);
@@ -111,6 +128,8 @@ final class CommittedTransactions {
   void forgetOpen() {
     open.clear();
     relations.clear();
+    ownRelations.clear();
+    streamed.clear();
   }
 
   NavigableMap<Lsn, List<String>> byCommit() {

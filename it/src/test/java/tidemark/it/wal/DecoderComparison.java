@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.WalDecoder;
 import tidemark.core.wal.tuple.SourceLayouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -174,8 +175,8 @@ final class DecoderComparison implements AutoCloseable {
   private void drain() throws SQLException {
     while (true) {
       try {
-        for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
-          decoded.add(message);
+        for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
+          decoded.add(event);
         }
         return;
       } catch (UndecodableWalException doubt) {
@@ -208,6 +209,7 @@ final class DecoderComparison implements AutoCloseable {
 
   private CommittedTransactions pgOutput() throws SQLException {
     CommittedTransactions transactions = new CommittedTransactions();
+    PgOutput messages = new PgOutput();
     try (PreparedStatement statement =
             session
                 .connection()
@@ -218,7 +220,9 @@ final class DecoderComparison implements AutoCloseable {
         ResultSet rows = statement.executeQuery()) {
       while (rows.next()) {
         long lsn = Lsn.parse(rows.getString(1)).bits();
-        transactions.add(PgOutput.asSent(lsn, ByteBuffer.wrap(rows.getBytes(2))));
+        messages
+            .decode(PgOutput.asSent(lsn, ByteBuffer.wrap(rows.getBytes(2))))
+            .ifPresent(event -> transactions.add(new SourceEvent(event, new Lsn(lsn))));
       }
     }
     return transactions;

@@ -378,7 +378,7 @@ class WalDecoderTest {
 
     assertThatThrownBy(comparison::assertSameAsPgOutput)
         .isNotInstanceOf(UndecodableWalException.class)
-        .hasMessageContaining("message 1 of the commit");
+        .hasMessageContaining("message 0 of the commit");
   }
 
   private List<Callable<Void>> writers(AtomicInteger transactionsLeft) {

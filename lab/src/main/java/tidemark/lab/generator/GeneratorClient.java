@@ -25,6 +25,8 @@ import tidemark.node.base.config.SourceUri;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.GeneratorProvider;
+import tidemark.node.io.source.MessageStream;
+import tidemark.node.io.source.PgOutputStream;
 import tidemark.node.io.source.SlotProblems;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalFingerprint;
@@ -131,7 +133,8 @@ public final class GeneratorClient implements Source {
       public Stream from(Lsn lsn) throws IOException {
         SlotProblems.checkNotAhead(released, lsn);
         ByteWriter request = new ByteWriter(9).int8(limit.length == 0 ? 'S' : 'H');
-        return new Call(scope, request.int64(lsn.bits()).bytes(limit, 0, limit.length));
+        return new PgOutputStream(
+            new Call(scope, request.int64(lsn.bits()).bytes(limit, 0, limit.length)), encoding());
       }
     };
   }
@@ -171,7 +174,7 @@ public final class GeneratorClient implements Source {
   }
 
   /** One request and its answer. */
-  private final class Call implements Stream {
+  private final class Call implements MessageStream {
     final Socket socket;
     final DataInputStream in;
 

@@ -4,15 +4,16 @@ import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
 
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Tuple;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
 /**
  * Prints heap tuples as {@code pgoutput}'s {@code TupleData}. Not thread-safe.
  *
  * <p>Each method takes a tuple as a heap record has it, starting at the five bytes of {@code
- * xl_heap_header}. It appends the number of columns and the columns to {@code out}, or throws an
- * {@link UndecodableWalException} and appends nothing.
+ * xl_heap_header}. It returns the row, or throws an {@link UndecodableWalException}.
  */
 public final class RowPrinter {
   private final Decompressor decompressor;
@@ -25,38 +26,36 @@ public final class RowPrinter {
   }
 
   /** An inserted row, all of whose out-of-line values must be in {@code toast}. */
-  public void printInserted(
-      TableLayout table, byte[] bytes, int offset, int length, ToastValues toast, ByteWriter out) {
-    print(table, HeapTuple.read(bytes, offset, length), toast, false, out);
+  public Tuple inserted(
+      TableLayout table, byte[] bytes, int offset, int length, ToastValues toast) {
+    return print(table, HeapTuple.read(bytes, offset, length), toast, false);
   }
 
   /** The new row of an update. An out-of-line value that is not in {@code toast} is unchanged. */
-  public void printUpdated(
-      TableLayout table, byte[] bytes, int offset, int length, ToastValues toast, ByteWriter out) {
-    print(table, HeapTuple.read(bytes, offset, length), toast, true, out);
+  public Tuple updated(TableLayout table, byte[] bytes, int offset, int length, ToastValues toast) {
+    return print(table, HeapTuple.read(bytes, offset, length), toast, true);
   }
 
   /**
    * The old row of an update or a delete. The server logs it with all values in line, and with
    * nulls in the columns outside the replica identity.
    */
-  public void printOld(TableLayout table, byte[] bytes, int offset, int length, ByteWriter out) {
-    print(table, HeapTuple.read(bytes, offset, length), ToastValues.NONE, false, out);
+  public Tuple old(TableLayout table, byte[] bytes, int offset, int length) {
+    return print(table, HeapTuple.read(bytes, offset, length), ToastValues.NONE, false);
   }
 
-  private void print(
-      TableLayout table,
-      HeapTuple tuple,
-      ToastValues toast,
-      boolean mayBeUnchanged,
-      ByteWriter out) {
+  private Tuple print(
+      TableLayout table, HeapTuple tuple, ToastValues toast, boolean mayBeUnchanged) {
+
     try {
       if (table.obstacle().isPresent()) {
         throw new UndecodableWalException(Reason.UNSUPPORTED_TABLE, table.obstacle().get());
       }
       decompressor.startRow();
-      out.int16(printColumns(table.columns(), tuple, toast, mayBeUnchanged));
+      int columns = printColumns(table.columns(), tuple, toast, mayBeUnchanged);
+      ByteWriter out = new ByteWriter(Short.BYTES + text.size()).int16(columns);
       text.appendTo(out);
+      return Tuple.read(new ByteReader("a row", out.array()));
     } catch (UndecodableWalException undecodable) {
       throw new UndecodableWalException(
           undecodable.reason(), "in table " + table.qualifiedName() + ", " + undecodable.detail());

@@ -12,5 +12,5 @@ public interface DecoderSwitch {
   boolean takesBacklog();
 
   /** A stream from the source's logical decoding, which ends when its scope is closed. */
-  record LogicalStream(Scope scope, Source.Stream stream, Lsn from) {}
+  record LogicalStream(Scope scope, PgOutputStream stream, Lsn from) {}
 }

@@ -21,14 +21,14 @@ import tidemark.node.base.task.Scope;
  * <p>A stretch has the commits whose records begin in it, and perhaps the one after. So nothing
  * falls between two of them, and a repeat is dropped like any other.
  */
-final class ParallelCatchUp implements Source.Stream {
+final class ParallelCatchUp implements MessageStream {
   /** The reader has to show the walsender now and then that it is alive. */
   private static final Duration TIMEOUT = Duration.ofMillis(200);
 
   private final BacklogPlanner backlogPlanner;
   private final List<BacklogPlanner.WalRange> ranges;
   private final List<SqlDecoder> decoders;
-  private final Source.Stream ahead;
+  private final MessageStream ahead;
   private Iterator<byte[]> messages = Collections.emptyIterator();
   private int current;
 
@@ -37,7 +37,7 @@ final class ParallelCatchUp implements Source.Stream {
       BacklogPlanner backlogPlanner,
       BacklogPlanner.Division plan,
       List<SqlDecoder> decoders,
-      Source.Stream ahead) {
+      MessageStream ahead) {
     this.backlogPlanner = backlogPlanner;
     ranges = plan.ranges();
     this.decoders = decoders;

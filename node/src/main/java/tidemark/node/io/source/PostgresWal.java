@@ -261,7 +261,7 @@ final class PostgresWal implements Source.Wal {
     // An ordinary session takes over from the examining one, which occupies a walsender.
     Access access = new Access(openSame(owner, "handover"));
     Scope first = owner.own(new Scope());
-    Source.Stream stream = startLogical(first, session, from);
+    PgOutputStream stream = startLogical(first, session, from);
     return decoderSwitch
         .get()
         .wrap(owner, access, new DecoderSwitch.LogicalStream(first, stream, from));
@@ -306,14 +306,18 @@ final class PostgresWal implements Source.Wal {
     }
 
     @Override
-    public Source.Stream logicalStream(Scope owner, Lsn from) throws SQLException {
-      Source.Stream stream = startLogical(owner, checkSession, from);
+    public PgOutputStream logicalStream(Scope owner, Lsn from) throws SQLException {
+      PgOutputStream stream = startLogical(owner, checkSession, from);
       SlotProblems.checkNotAhead(PostgresSource.released(checkSession, slot), from);
       return stream;
     }
   }
 
-  private Source.Stream startLogical(Scope owner, Session control, Lsn from) throws SQLException {
+  private PgOutputStream startLogical(Scope owner, Session control, Lsn from) throws SQLException {
+    return new PgOutputStream(startDecoders(owner, control, from), encoding);
+  }
+
+  private MessageStream startDecoders(Scope owner, Session control, Lsn from) throws SQLException {
     SourceObjects.terminateWalsender(control, slot.name());
     Optional<BacklogPlanner.Division> plan = backlogPlanner.plan(control, slot.name(), from);
     List<SqlDecoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
@@ -331,7 +335,7 @@ final class PostgresWal implements Source.Wal {
         owner, backlogPlanner, plan.get(), decoders, follow(owner, path, sender, end));
   }
 
-  private Source.Stream follow(Scope owner, SourceNetworkPath path, Session sender, Lsn from)
+  private MessageStream follow(Scope owner, SourceNetworkPath path, Session sender, Lsn from)
       throws SQLException {
     return new SilentRollbackDetector(
         owner,

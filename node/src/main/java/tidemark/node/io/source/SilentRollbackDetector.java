@@ -14,7 +14,7 @@ import tidemark.node.base.task.Scope;
 /**
  * A walsender's messages, with the rollbacks that it leaves out; see {@link StreamedSavepoints}.
  */
-final class SilentRollbackDetector implements Source.Stream {
+final class SilentRollbackDetector implements MessageStream {
   /** Opens a connection to the same run of the same server. */
   @FunctionalInterface
   interface Opener {
@@ -28,7 +28,7 @@ final class SilentRollbackDetector implements Source.Stream {
       FROM (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8) present(now)""";
 
   private final Scope scope;
-  private final Source.Stream walsender;
+  private final MessageStream walsender;
   private final Opener opener;
   private final PgOutput decoder = new PgOutput();
   private final StreamedSavepoints savepoints = new StreamedSavepoints();
@@ -39,7 +39,7 @@ final class SilentRollbackDetector implements Source.Stream {
   private Optional<Session> session = Optional.empty();
   private Optional<byte[]> held = Optional.empty();
 
-  SilentRollbackDetector(Scope scope, Source.Stream walsender, Opener opener) {
+  SilentRollbackDetector(Scope scope, MessageStream walsender, Opener opener) {
     this.scope = scope;
     this.walsender = walsender;
     this.opener = opener;

@@ -25,5 +25,5 @@ public interface SlotAccess {
    * Takes the slot from whoever holds it, and has the source decode from this LSN on. Fails if the
    * slot's confirmed flush LSN is beyond it.
    */
-  Source.Stream logicalStream(Scope scope, Lsn from) throws SQLException;
+  PgOutputStream logicalStream(Scope scope, Lsn from) throws SQLException;
 }

@@ -14,7 +14,7 @@ import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.core.source.SourceEncoding;
-import tidemark.core.source.WalEvent;
+import tidemark.core.source.SourceEvent;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.SourceUri;
@@ -222,21 +222,11 @@ public interface Source {
 
   /** The WAL from some LSN on. For one thread only, except for {@link #requestKeepalive}. */
   interface Stream {
-    /** Waits for the next replication message. A live source sends one every few seconds. */
-    byte[] next() throws IOException, SQLException;
-
     /**
-     * False for a logical message that Tidemark's own functions did not write. Anyone can write
-     * one.
+     * Waits for the next event. A live source sends one every few seconds. Of the logical messages,
+     * only those come that Tidemark's own functions wrote.
      */
-    default boolean admits(WalEvent event) throws SQLException {
-      return !(event instanceof WalEvent.LogicalMessage);
-    }
-
-    /** The event, if there is one and the stream {@link #admits} it. */
-    default Optional<WalEvent> admitted(Optional<WalEvent> event) throws SQLException {
-      return event.isPresent() && admits(event.get()) ? event : Optional.empty();
-    }
+    SourceEvent next() throws IOException, SQLException;
 
     /**
      * Confirms the slot's flush LSN, so that the source can recycle WAL up to here, and shows that

@@ -14,7 +14,7 @@ import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.Receipts;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 
 /**
@@ -23,16 +23,19 @@ import tidemark.core.source.WalEvent;
  * at those LSNs reveal the difference.
  *
  * <p>Starting a stream is expensive, since the source decodes from well before its start. So the
- * messages are kept, and once they have passed the check, capture goes on with this same stream.
- * That holds only if they fit in memory: a file would take the room that the bookie needs to accept
+ * events are kept, and once they have passed the check, capture goes on with this same stream. That
+ * holds only if they fit in memory: a file would take the room that the bookie needs to accept
  * them.
  */
 final class WalRereader implements Source.Stream {
   private static final long KEPT_BYTES = 16 << 20;
 
+  /** Counted for each event beside its rows, as in a walsender's message. */
+  private static final int HEADER_BYTES = 40;
+
   private final Source.Stream stream;
   private final Lsn from;
-  private final Queue<byte[]> kept = new ArrayDeque<>();
+  private final Queue<SourceEvent> kept = new ArrayDeque<>();
   private final List<TimedLsn> commits = new ArrayList<>();
   private long rereadBytes;
 
@@ -56,17 +59,17 @@ final class WalRereader implements Source.Stream {
     Lsn passed = Lsn.ZERO;
     Optional<TimedLsn> unknown = Optional.empty();
     MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);
-    PgOutput decoder = new PgOutput();
+
     for (Lsn at = from; !at.covers(fingerprint.lastKnownLsn()); ) {
-      Optional<WalEvent> event = stream.admitted(decoder.decode(readAndKeep()));
-      Optional<WalEvent> seen = event.map(commitClock::observe);
-      if (event.orElse(null) instanceof WalEvent.Commit each) {
+      WalEvent event = readAndKeep();
+      WalEvent seen = commitClock.observe(event);
+      if (event instanceof WalEvent.Commit each) {
         TimedLsn commit = each.commit();
         at = commit.lsn();
         hasNoted |= at.equals(noted.lsn()) && commit.micros() == fingerprint.noted().micros();
         hasCopied |=
             at.equals(copied.lsn()) && MonotonicCommitClock.canGive(copied.micros(), commit);
-        TimedLsn timed = ((WalEvent.Commit) seen.orElseThrow()).commit();
+        TimedLsn timed = ((WalEvent.Commit) seen).commit();
         if (fingerprint.queued().covers(commit) && !noted.covers(commit)) {
           counted = timed;
         }
@@ -83,7 +86,7 @@ final class WalRereader implements Source.Stream {
             && fingerprint.copies().contradict(timed)) {
           unknown = unknown.or(() -> Optional.of(commit));
         }
-      } else if (event.orElse(null) instanceof WalEvent.Keepalive keepalive) {
+      } else if (event instanceof WalEvent.Keepalive keepalive) {
         at = keepalive.lsn();
       }
     }
@@ -115,16 +118,16 @@ final class WalRereader implements Source.Stream {
             .formatted(commit));
   }
 
-  private byte[] readAndKeep() throws IOException, SQLException {
-    byte[] message = stream.next();
-    rereadBytes += message.length;
+  private WalEvent readAndKeep() throws IOException, SQLException {
+    SourceEvent next = stream.next();
+    rereadBytes += HEADER_BYTES + next.sizeBytes();
     if (rereadBytes <= KEPT_BYTES) {
-      kept.add(message);
+      kept.add(next);
     }
-    if (message[0] == 'k') {
+    if (next.event() instanceof WalEvent.Keepalive) {
       stream.release(Lsn.ZERO);
     }
-    return message;
+    return next.event();
   }
 
   /** The first of those that {@link #check} has seen after the known one. */
@@ -140,13 +143,8 @@ final class WalRereader implements Source.Stream {
   }
 
   @Override
-  public byte[] next() throws IOException, SQLException {
+  public SourceEvent next() throws IOException, SQLException {
     return kept.isEmpty() ? stream.next() : kept.remove();
-  }
-
-  @Override
-  public boolean admits(WalEvent event) throws SQLException {
-    return stream.admits(event);
   }
 
   @Override

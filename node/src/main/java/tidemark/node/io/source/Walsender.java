@@ -19,7 +19,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /** A replication connection. The driver's own stream class hides keepalives, which we need. */
-final class Walsender implements Source.Stream {
+final class Walsender implements MessageStream {
   /**
    * The timeout ends the walsender of a capture that is frozen or cut off. Little decoding memory
    * makes it stream a large transaction in short bursts, which other commits queue behind.

@@ -15,9 +15,9 @@ import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.source.LargeValueSplitter;
-import tidemark.core.source.PgOutput;
 import tidemark.core.source.RowLimits;
 import tidemark.core.source.RowTranscoder;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.ConfigException;
@@ -128,14 +128,13 @@ final class SourceReader {
   /** Returns only at a transaction that cannot be replicated. */
   private Problem follow(Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
-    PgOutput decoder = new PgOutput(transcoder);
-    // The message is handled in a method of its own, so that a large message can be
+    // The event is handled in a method of its own, so that a large row can be
     // garbage-collected before the next one is read.
     while (true) {
       if (divergenceCheck.isBetweenTransactions()) {
         considerStartingAgain();
       }
-      if (!feed(stream.next(), decoder, stream, walRelease)) {
+      if (!feed(stream.next(), stream, walRelease)) {
         waitOutThrottle(stream, walRelease);
         Optional<Problem> obstacle = captureLoop.obstacle();
         if (obstacle.isPresent()) {
@@ -163,45 +162,39 @@ final class SourceReader {
   }
 
   /** Returns whether reading may go on at once. */
-  private boolean feed(
-      byte[] message, PgOutput decoder, Source.Stream stream, WalReleasePolicy walRelease)
+  private boolean feed(SourceEvent received, Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
-    Optional<WalEvent> decoded = decoder.decode(message);
-    Optional<WalEvent> event =
-        stream
-            .admitted(decoded)
-            .map(divergenceCheck::observe)
-            .map(transcoder::convertLogicalMessage);
-    if (event.orElse(null) instanceof WalEvent.Commit commit) {
+    WalEvent event = divergenceCheck.observe(transcoder.convert(received));
+    if (event instanceof WalEvent.Commit commit) {
       watch.allowReading(commit.commit().lsn());
-    } else if (event.orElse(null) instanceof WalEvent.Keepalive keepalive) {
+    } else if (event instanceof WalEvent.Keepalive keepalive) {
       watch.allowReading(keepalive.lsn());
     }
     boolean free = true;
-    if (message.length >= LargeValue.MIN_BYTES / transcoder.maxGrowth()
-        && event.orElse(null) instanceof WalEvent.Row row) {
-      long heap = rowLimits.heapAt(PgOutput.lsnOf(message));
-      if (message.length <= RowLimits.largestRowBytes(heap)
+    if (received.sizeBytes() >= LargeValue.MIN_BYTES / transcoder.maxGrowth()
+        && event instanceof WalEvent.Row row) {
+      long heap = rowLimits.heapAt(received.at());
+      if (received.sizeBytes() <= RowLimits.largestRowBytes(heap)
           && LargeValueSplitter.shrinksTo(row, RowLimits.largestUnfragmentedBytes(heap))) {
         feed(new LargeValueSplitter(row), stream, walRelease);
       } else {
         free =
             accept(
-                message,
+                received.at(),
                 new WalEvent.Undecodable(
                     row.context(), row.table(), ClosureReason.Cause.ROW_TOO_LARGE));
       }
-    } else if (event.isPresent()) {
-      free = accept(message, event.get());
+    } else {
+      free = accept(received.at(), event);
     }
-    release(stream, walRelease, PgOutput.wantsReply(message));
+    release(stream, walRelease);
     return free;
   }
 
-  private boolean accept(byte[] message, WalEvent event) {
+  private boolean accept(Lsn at, WalEvent event) {
     if (event instanceof WalEvent.Undecodable refused
         && refused.cause() == ClosureReason.Cause.ROW_TOO_LARGE) {
-      Optional<Problem> obstacle = rowLimits.obstacleAt(PgOutput.lsnOf(message));
+      Optional<Problem> obstacle = rowLimits.obstacleAt(at);
       if (obstacle.isPresent()) {
         return captureLoop.accept(new WalEvent.Obstacle(refused.context(), obstacle.get()));
       }
@@ -217,9 +210,9 @@ final class SourceReader {
       waitOutThrottle(stream, walRelease);
       while (captureLoop.unacknowledgedBytes() > BESIDE_LARGE_BYTES) {
         Thread.sleep(THROTTLED_MILLIS);
-        release(stream, walRelease, false);
+        release(stream, walRelease);
       }
-      release(stream, walRelease, false);
+      release(stream, walRelease);
     }
   }
 
@@ -234,14 +227,14 @@ final class SourceReader {
         return;
       }
       Thread.sleep(THROTTLED_MILLIS);
-      release(stream, walRelease, false);
+      release(stream, walRelease);
     }
   }
 
-  private void release(Source.Stream stream, WalReleasePolicy walRelease, boolean asked)
+  private void release(Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException {
     long now = System.nanoTime();
-    if (asked || now - lastReleaseNanos > RELEASE_NANOS) {
+    if (now - lastReleaseNanos > RELEASE_NANOS) {
       lastReleaseNanos = now;
       Lsn gate = divergenceCheck.releasable(captureLoop.lowestWatermark()).min(watch.confirmable());
       Lsn consistent = captureLoop.durable().consistent();

@@ -10,6 +10,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.source.SourceEncoding;
+import tidemark.core.source.WalEvent;
 
 class WalRereaderTest {
   private static final Lsn START = new Lsn(1);
@@ -17,7 +19,7 @@ class WalRereaderTest {
   private static final long EPOCH_2000 = 946_684_800_000_000L;
 
   /** Keepalives, whose LSNs count up. */
-  private static final class Counting implements Source.Stream {
+  private static final class Counting implements MessageStream {
     private long lsn = START.bits();
 
     @Override
@@ -35,7 +37,7 @@ class WalRereaderTest {
 
     assertThat(rereader.rewindTo(START)).isTrue();
     for (long lsn = 2; lsn <= 4; lsn++) {
-      assertThat(rereader.next()).isEqualTo(keepalive(lsn));
+      assertThat(rereader.next().event()).isEqualTo(new WalEvent.Keepalive(new Lsn(lsn)));
     }
   }
 
@@ -48,7 +50,8 @@ class WalRereaderTest {
   }
 
   private static WalRereader rereadUpTo(long end) throws Exception {
-    WalRereader rereader = new WalRereader(new Counting(), START);
+    WalRereader rereader =
+        new WalRereader(new PgOutputStream(new Counting(), new SourceEncoding.Utf8()), START);
     rereader.check(
         new WalFingerprint(
             Optional.empty(),
@@ -84,8 +87,8 @@ class WalRereaderTest {
   private static void checkAgainst(TimedLsn lastCommit, TimedLsn resolved, List<byte[]> messages)
       throws Exception {
     Iterator<byte[]> next = messages.iterator();
-    Source.Stream stream =
-        new Source.Stream() {
+    MessageStream stream =
+        new MessageStream() {
           @Override
           public byte[] next() {
             return next.hasNext() ? next.next() : keepalive(resolved.lsn().bits());
@@ -94,7 +97,7 @@ class WalRereaderTest {
           @Override
           public void release(Lsn released) {}
         };
-    new WalRereader(stream, START)
+    new WalRereader(new PgOutputStream(stream, new SourceEncoding.Utf8()), START)
         .check(
             new WalFingerprint(
                 Optional.empty(),

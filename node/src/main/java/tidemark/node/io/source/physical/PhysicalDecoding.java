@@ -8,7 +8,6 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.handover.LayoutDigest;
-import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.Lsn;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.task.Scope;
@@ -72,12 +71,12 @@ public final class PhysicalDecoding implements DecoderSwitch {
   }
 
   /** Returns whether the candidate is to take over now, and records it if so. */
-  synchronized boolean takeOver(StreamSplice splice, HandoverPolicy.Candidate candidate) {
-    if (!policy.shouldTakeOver(splice, candidate)) {
+  synchronized boolean takeOver(Lsn delivered, HandoverPolicy.Candidate candidate) {
+    if (!policy.shouldTakeOver(delivered, candidate)) {
       return false;
     }
-    policy.tookOver(splice.delivered(), System.nanoTime());
-    LOG.info("the physical decoder takes over at {}", splice.delivered());
+    policy.tookOver(delivered, System.nanoTime());
+    LOG.info("the physical decoder takes over at {}", delivered);
     report();
     return true;
   }

@@ -12,7 +12,9 @@ import tidemark.core.Invariant;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.handover.LayoutDigest;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
+import tidemark.core.source.WalEvent;
+import tidemark.core.wal.PendingEvent;
 import tidemark.core.wal.WalDecoder;
 import tidemark.core.wal.tuple.SourceLayouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -26,7 +28,7 @@ import tidemark.node.io.source.objects.SourceObjects;
 
 /**
  * One try of the physical decoder, on a thread of its own. It reads the layouts, streams the WAL
- * from the slot's {@code restart_lsn}, and queues the decoded messages until it fails. It begins
+ * from the slot's {@code restart_lsn}, and queues the decoded events until it fails. It begins
  * while the walsender is still at work, so capture does not wait for it to catch up.
  */
 final class PhysicalReader {
@@ -63,7 +65,8 @@ final class PhysicalReader {
   private final Scope scope;
   private final SlotAccess access;
   private final Optional<LayoutDigest> earlierLayouts;
-  private final MessageQueue queue = new MessageQueue();
+  private final EventQueue queue = new EventQueue();
+  private final EventQueue.Taker taker = queue.new Taker(LARGEST_ROW_BYTES);
   private volatile Lsn walsenderPosition;
   private volatile Optional<HandoverPolicy.Candidate> progress = Optional.empty();
   private volatile Optional<PhysicalFailure> failure = Optional.empty();
@@ -109,6 +112,7 @@ final class PhysicalReader {
           }
           Thread.sleep(due.pause().toMillis());
           scope.spawn("waking capture", () -> reader.keepWaking(walsender));
+          reader.queue.startPrinters(scope);
           reader.run();
         });
     return reader;
@@ -257,8 +261,10 @@ final class PhysicalReader {
   private void drain(WalDecoder decoder) throws SQLException, InterruptedException {
     while (true) {
       try {
-        for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
-          if (queue.add(message)) {
+        for (PendingEvent event = decoder.pollUnprinted();
+            event != null;
+            event = decoder.pollUnprinted()) {
+          if (queue.add(event)) {
             flush();
           }
         }
@@ -273,7 +279,9 @@ final class PhysicalReader {
 
   private void queuePosition(WalDecoder decoder) throws SQLException, InterruptedException {
     if (!deliverAfter.covers(decoder.decodedUpTo())) {
-      queue.add(PgOutput.keepalive(decoder.decodedUpTo()));
+      queue.add(
+          new PendingEvent.Ready(
+              new WalEvent.Keepalive(decoder.decodedUpTo(), WalEvent.CatalogWrites.NONE)));
     }
     flush();
   }
@@ -386,18 +394,18 @@ final class PhysicalReader {
     atWork = true;
   }
 
-  /** Why it has stopped. The messages that it queued before are still right. */
+  /** Why it has stopped. The events that it queued before are still right. */
   Optional<PhysicalFailure> failure() {
     return failure;
   }
 
-  /** Returns null after the timeout, or if it {@link #isExhausted}. */
-  byte[] next(Duration timeout) throws InterruptedIOException {
-    return queue.take(timeout);
+  /** See {@link EventQueue.Taker#take}. */
+  SourceEvent next(Duration timeout) throws InterruptedIOException {
+    return taker.take(timeout);
   }
 
-  /** Whether it has failed, and all its messages have been taken. */
+  /** Whether it has failed, and all its events have been taken. */
   boolean isExhausted() {
-    return queue.isExhausted();
+    return taker.isExhausted();
   }
 }

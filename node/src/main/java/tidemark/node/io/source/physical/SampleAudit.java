@@ -1,5 +1,6 @@
 package tidemark.node.io.source.physical;
 
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
@@ -7,6 +8,8 @@ import tidemark.core.handover.AuditSample;
 import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
+import tidemark.core.source.WalEvent;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.source.objects.SourceObjects;
 
@@ -19,8 +22,11 @@ import tidemark.node.io.source.objects.SourceObjects;
  * restart_lsn} has passed it, since the source would have to decode all of that too.
  */
 final class SampleAudit {
-  private static final int MAX_MESSAGES = 20_000;
-  private static final long MAX_BYTES = 4 << 20;
+  private static final int MAX_EVENTS = 10_000;
+  private static final long MAX_BYTES = 2 << 20;
+
+  /** If the source has more for the same commits, the sample cannot be right. */
+  private static final long MAX_PEEKED_BYTES = 2 * MAX_BYTES;
 
   /** A sample ends this long after its first transaction, unless it is full before. */
   private static final long RECORDING_NANOS = Duration.ofMillis(500).toNanos();
@@ -30,20 +36,15 @@ final class SampleAudit {
   /** The pause is this many times as long as a comparison, so the source spends 2% of a core. */
   private static final int PAUSE_FACTOR = 50;
 
-  /**
-   * Only digests leave the source, so a large row needs no memory here. A transactional logical
-   * message begins with 'M' and the byte 1.
-   */
+  /** Only what is compared, cut off after so many bytes. */
   private static final String PEEK =
       """
-      SELECT substring(data FOR %d), sha256(data)
-      FROM pg_logical_slot_peek_binary_changes(?::name, ?::pg_lsn, NULL, 'proto_version', '2', 'messages', 'true',
-                                               'publication_names', ?)
-      WHERE chr(get_byte(data, 0)) IN ('B', 'I', 'U', 'D', 'T', 'C') OR substring(data FOR 2) = decode('4d01', 'hex')
-      LIMIT ?"""
-          .formatted(AuditSample.HEAD_BYTES);
-
-  private record Digest(byte[] head, byte[] sha256) {}
+      SELECT lsn::text, data
+      FROM (SELECT lsn, data, sum(length(data)) OVER (ROWS UNBOUNDED PRECEDING) AS bytes
+            FROM pg_logical_slot_peek_binary_changes(?::name, ?::pg_lsn, NULL, 'proto_version', '2',
+                                                     'publication_names', ?)
+            WHERE chr(get_byte(data, 0)) IN ('B', 'I', 'U', 'D', 'T', 'C')) messages
+      WHERE bytes <= ?""";
 
   /** When the next sample is due. */
   private volatile long dueNanos = System.nanoTime();
@@ -59,41 +60,38 @@ final class SampleAudit {
   // For capture's thread.
   private AuditSample recording;
   private long startedNanos;
-  private int messages;
+  private int events;
   private long bytes;
 
-  /** Begins or ends a sample, if this is the place and the time. For capture's thread. */
-  void beforeMessage(StreamSplice splice) {
-    if (!splice.canCut()) {
-      return;
-    } else if (splice.isStreaming()) {
-      lastStreamed = splice.delivered();
+  /** Takes each event that has passed the splice. For capture's thread. */
+  void passed(SourceEvent next, StreamSplice splice) {
+    if (recording != null) {
+      bytes += next.sizeBytes();
+      if (++events > MAX_EVENTS || bytes > MAX_BYTES || splice.isStreaming()) {
+        endSample();
+      } else {
+        recording.add(next.event());
+      }
     }
-    if (recording != null && recording.transactions() > 0) {
+    if (next.event() instanceof WalEvent.Keepalive) {
+      beginOrEndSample(splice);
+    }
+  }
+
+  private void beginOrEndSample(StreamSplice splice) {
+    if (!splice.isBetweenTransactions()) {
+      lastStreamed = splice.delivered();
+    } else if (recording != null && recording.transactions() > 0) {
       if (System.nanoTime() - startedNanos > RECORDING_NANOS) {
         endSample();
       }
     } else if (recording != null || (begin.isEmpty() && System.nanoTime() - dueNanos > 0)) {
       // A sample that is still empty moves along, so that it never holds the slot back.
-      boolean possible = !splice.isStreaming();
-      recording = possible ? new AuditSample(splice.delivered()) : null;
-      begin = possible ? Optional.of(splice.delivered()) : Optional.empty();
+      recording = new AuditSample(splice.delivered());
+      begin = Optional.of(splice.delivered());
       startedNanos = System.nanoTime();
-      messages = 0;
+      events = 0;
       bytes = 0;
-    }
-  }
-
-  /** Takes each message that capture gets; null stands for none. For capture's thread. */
-  void add(byte[] message) {
-    if (recording == null || message == null) {
-      return;
-    }
-    bytes += message.length;
-    if (PgOutput.tagOf(message) == 'S' || ++messages > MAX_MESSAGES || bytes > MAX_BYTES) {
-      endSample();
-    } else {
-      recording.add(message);
     }
   }
 
@@ -140,16 +138,18 @@ final class SampleAudit {
       throws SQLException {
     long began = System.nanoTime();
     AuditSample expected = new AuditSample(sample.after());
-    int limit = 2 * MAX_MESSAGES; // If the source has more, the sample cannot be right anyway.
+    PgOutput decoder = new PgOutput();
     session
         .list(
             PEEK,
-            row -> new Digest(row.getBytes(1), row.getBytes(2)),
+            row ->
+                PgOutput.asSent(
+                    Lsn.parse(row.getString(1)).bits(), ByteBuffer.wrap(row.getBytes(2))),
             slot,
             sample.end().toString(),
             String.join(",", SourceObjects.publications(slot)),
-            limit)
-        .forEach(digest -> expected.add(digest.head(), digest.sha256()));
+            MAX_PEEKED_BYTES)
+        .forEach(message -> decoder.decode(message).ifPresent(expected::add));
     // Someone else may have advanced the slot, and the source has then left transactions out.
     boolean complete =
         session.queryBoolean(

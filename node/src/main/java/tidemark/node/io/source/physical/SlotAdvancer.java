@@ -135,7 +135,7 @@ final class SlotAdvancer {
             .formatted(difference.commit(), difference.tables());
     decoding.turnOff(finding);
     if (!difference.tables().isEmpty()) {
-      session.execute("SET synchronous_commit = local");
+
       SourceObjects.announce(
           session,
           access.slot(),

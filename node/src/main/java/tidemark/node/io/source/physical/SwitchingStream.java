@@ -9,33 +9,34 @@ import java.util.Queue;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.DecoderSwitch.LogicalStream;
+import tidemark.node.io.source.PgOutputStream;
 import tidemark.node.io.source.SlotAccess;
 import tidemark.node.io.source.Source;
 
 /**
- * One stream of messages, from the walsender and the physical decoder in turns. Capture notices a
- * handover only as the rollback of the large transactions that are open, which are then sent again.
+ * One stream of events, from the walsender and the physical decoder in turns. Capture notices a
+ * handover only as the rollback of the transactions that are open, which are then sent again.
  *
  * <p>A lost connection is not a handover. It fails this stream like any other, so that the next one
  * begins by checking that the source is still the same.
  */
 final class SwitchingStream implements Source.Stream {
-  /** Capture confirms its position only when a message arrives. */
+  /** Capture confirms its position only when an event arrives. */
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofMillis(200);
 
   private final PhysicalDecoding decoding;
   private final SlotAccess access;
   private final StreamSplice splice;
-  private final Queue<byte[]> rollbacks = new ArrayDeque<>();
+  private final Queue<SourceEvent> rollbacks = new ArrayDeque<>();
   private final RenewableConnectionScope walsenderScope;
   private final RenewableConnectionScope physicalScope;
 
   /** Closed while the physical decoder is at work, but still checks signatures. */
-  private Source.Stream walsender;
+  private PgOutputStream walsender;
 
   private Optional<PhysicalReader> reader = Optional.empty();
 
@@ -55,19 +56,19 @@ final class SwitchingStream implements Source.Stream {
   }
 
   @Override
-  public byte[] next() throws IOException, SQLException {
+  public SourceEvent next() throws IOException, SQLException {
     while (rollbacks.isEmpty()) {
-      byte[] message = advancer.isPresent() ? nextPhysical(advancer.get()) : nextLogical();
-      if (message != null) {
-        return message;
+      SourceEvent next = advancer.isPresent() ? nextPhysical(advancer.get()) : nextLogical();
+      if (next != null) {
+        return next;
       }
     }
     return rollbacks.remove();
   }
 
-  /** Returns null after a handover or a repeated message. */
-  private byte[] nextLogical() throws IOException, SQLException {
-    if (reader.isPresent() && splice.canCut()) {
+  /** Returns null after a handover. */
+  private SourceEvent nextLogical() throws IOException, SQLException {
+    if (reader.isPresent()) {
       PhysicalReader candidate = reader.get();
       candidate.walsenderReached(splice.delivered());
       Optional<PhysicalFailure> failure = candidate.failure();
@@ -75,7 +76,7 @@ final class SwitchingStream implements Source.Stream {
       if (failure.isPresent()) {
         decoding.gaveUp(failure.get().reason(), candidate.readUpTo(), splice.delivered());
         prepareReader();
-      } else if (progress.isPresent() && decoding.takeOver(splice, progress.get())) {
+      } else if (progress.isPresent() && decoding.takeOver(splice.delivered(), progress.get())) {
         switchToPhysical(candidate);
         return null;
       }
@@ -83,25 +84,33 @@ final class SwitchingStream implements Source.Stream {
     return splice.pass(walsender.next());
   }
 
-  /** Returns null after a handover or a repeated message. */
-  private byte[] nextPhysical(SlotAdvancer slot) throws IOException, SQLException {
-    if (splice.canCut() && slot.mustStopDecoding()) {
+  /** Returns null after a handover, or for a logical message that is not Tidemark's. */
+  private SourceEvent nextPhysical(SlotAdvancer slot) throws IOException, SQLException {
+    if (slot.mustStopDecoding()) {
       switchToWalsender(slot.awaitFailure());
       return null;
     }
     PhysicalReader physical = reader.orElseThrow();
-    byte[] message = physical.next(KEEPALIVE_INTERVAL);
-    if (message != null) {
-      slot.audit().beforeMessage(splice);
-      byte[] passed = splice.pass(message);
-      slot.audit().add(passed);
-      return passed;
-    } else if (physical.isExhausted()) {
-      switchToWalsender(physical.failure().orElseThrow());
+    SourceEvent next;
+    try {
+      next = physical.next(KEEPALIVE_INTERVAL);
+    } catch (RuntimeException | StackOverflowError e) {
+      switchToWalsender(PhysicalFailure.of("Printing a row", e));
       return null;
     }
-    slot.audit().beforeMessage(splice);
-    return PgOutput.keepalive(splice.delivered());
+    if (next == null && physical.isExhausted()) {
+      switchToWalsender(physical.failure().orElseThrow());
+      return null;
+    } else if (next == null) {
+      next =
+          SourceEvent.of(new WalEvent.Keepalive(splice.delivered(), WalEvent.CatalogWrites.NONE));
+    } else if (next.event() instanceof WalEvent.LogicalMessage message
+        && !walsender.admits(message)) {
+      return null;
+    }
+    SourceEvent passed = splice.pass(next);
+    slot.audit().passed(passed, splice);
+    return passed;
   }
 
   private void switchToPhysical(PhysicalReader physical) {
@@ -118,8 +127,6 @@ final class SwitchingStream implements Source.Stream {
     decoding.gaveUp(failure.reason(), reader.orElseThrow().readUpTo(), splice.delivered());
     if (failure.lostConnection().isPresent()) {
       throw failure.lostConnection().get();
-    } else if (!splice.canCut()) {
-      throw new Source.StartAgain("the physical decoder stopped inside a transaction");
     }
     physicalScope.renew();
     advancer = Optional.empty();
@@ -134,11 +141,6 @@ final class SwitchingStream implements Source.Stream {
         decoding
             .walsenderStarted()
             .map(next -> PhysicalReader.start(scope, access, walsender, splice.delivered(), next));
-  }
-
-  @Override
-  public boolean admits(WalEvent event) throws SQLException {
-    return walsender.admits(event);
   }
 
   @Override

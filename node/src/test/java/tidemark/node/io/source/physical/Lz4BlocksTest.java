@@ -68,7 +68,7 @@ class Lz4BlocksTest {
     System.arraycopy(row, 0, wal, 32, row.length);
     ByteWriter out = new ByteWriter(64);
     try {
-      printer.printOld(TABLE, wal, 32, row.length, out);
+      printer.old(TABLE, wal, 32, row.length).writeTo(out);
       return new String(out.toArray(), UTF_8);
     } catch (UndecodableWalException doubt) {
       return doubt.detail();

@@ -1,0 +1,138 @@
+package tidemark.core.wal;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEvent;
+import tidemark.core.source.WalEvent;
+import tidemark.core.source.WalEvent.CatalogWrites;
+import tidemark.core.wal.tuple.ColumnLayout;
+import tidemark.core.wal.tuple.RowPrinter;
+import tidemark.core.wal.tuple.TableLayout;
+
+/** Queues the events of transactions in the order in which {@code pgoutput} sends them. */
+final class EventWriter {
+  private record Unprinted(WalEvent.Context context, Change change) implements PendingEvent {
+    @Override
+    public SourceEvent print(RowPrinter printer) {
+      return change.print(context, printer);
+    }
+
+    @Override
+    public long heapBytes() {
+      return change.heapBytes();
+    }
+  }
+
+  private final Deque<PendingEvent> queue = new ArrayDeque<>();
+
+  /** By OID, the tables as they were last described in a committed transaction. */
+  private final Map<Integer, TableLayout> described = new HashMap<>();
+
+  private long queuedBytes;
+  private long lastCommitPolled;
+
+  /** Null if the queue is empty. */
+  PendingEvent poll() {
+    PendingEvent next = queue.poll();
+    queuedBytes -= next == null ? 0 : next.heapBytes();
+    if (next instanceof PendingEvent.Ready ready
+        && ready.event() instanceof WalEvent.Commit commit) {
+      lastCommitPolled = commit.commit().lsn().bits();
+    }
+    return next;
+  }
+
+  long lastCommitPolled() {
+    return lastCommitPolled;
+  }
+
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
+  void forgetDescriptions() {
+    described.clear();
+  }
+
+  void commit(OpenTransaction transaction, TransactionEnd commit) {
+    boolean wroteCatalog = transaction.wroteAnyCatalog() || commit.changedCatalogs();
+    if (transaction.isStreamed()) {
+      stream(transaction);
+    } else if (transaction.changeBytes() > 0) {
+      sendWhole(transaction);
+    } else if (!wroteCatalog) {
+      return;
+    }
+    TimedLsn end = new TimedLsn(new Lsn(commit.lsn()), commit.micros() + PgOutput.EPOCH_MICROS);
+    send(
+        new WalEvent.Commit(
+            transaction.xid(), end, wroteCatalog ? CatalogWrites.SOME : CatalogWrites.NONE));
+  }
+
+  private void sendWhole(OpenTransaction transaction) {
+    WalEvent.Context context = new WalEvent.Context(transaction.xid(), 0);
+    for (Change change : transaction.takeChanges()) {
+      send(change, context, described);
+    }
+  }
+
+  /** Sends the changes that an open transaction has so far. */
+  void stream(OpenTransaction transaction) {
+    WalEvent.Context context = new WalEvent.Context(transaction.xid(), 0);
+    for (Change change : transaction.takeChanges()) {
+      int savepoint = change.xid() - transaction.xid();
+      if (savepoint != context.savepoint()) {
+        context = new WalEvent.Context(transaction.xid(), savepoint);
+      }
+      send(change, context, transaction.markStreamed(change));
+    }
+  }
+
+  /** Undoes what was streamed of a savepoint, or of the transaction if the IDs are the same. */
+  void abort(int xid, int subXid) {
+    send(new WalEvent.Abort(new WalEvent.Context(xid, subXid - xid)));
+  }
+
+  private void send(Change change, WalEvent.Context context, Map<Integer, TableLayout> known) {
+    if (change instanceof Change.Row row) {
+      describe(row.table(), context, known);
+    }
+    enqueue(new Unprinted(context, change));
+  }
+
+  private void send(WalEvent event) {
+    enqueue(new PendingEvent.Ready(event));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A layout is the same object until its table changes.
+  private void describe(
+      TableLayout table, WalEvent.Context context, Map<Integer, TableLayout> known) {
+    if (known.get(table.oid()) == table) {
+      return;
+    }
+    known.put(table.oid(), table);
+    List<WalEvent.Attribute> attributes =
+        table.columns().stream()
+            .filter(ColumnLayout::published)
+            .map(
+                column ->
+                    new WalEvent.Attribute(column.name(), column.typeOid(), column.typeModifier()))
+            .toList();
+    send(new WalEvent.Relation(context, table.oid(), table.qualifiedName(), attributes));
+  }
+
+  private void enqueue(PendingEvent event) {
+    queue.add(event);
+    queuedBytes += event.heapBytes();
+  }
+}
