@@ -24,6 +24,40 @@ public final class HeldEvents {
   /** What the objects around an event's bytes take on the heap, roughly. */
   private static final int EVENT_OVERHEAD_BYTES = 200;
 
+  /** What the next event waits for. */
+  public enum Need {
+    NOTHING,
+    /** It is a keepalive, which needs the transactions below it to have finished. */
+    SETTLING,
+    /** No held commit has changed a relation, so a look need only see the finished transactions. */
+    LOOK,
+    /** The look has to see the DDL of a commit as soon as that is visible. */
+    SCAN
+  }
+
+  /**
+   * A look at the catalogs.
+   *
+   * @param lsn the WAL had reached this before the look
+   * @param isVisible a commit is in the WAL before it is visible, and the look says nothing of one
+   *     that it did not see
+   * @param isScan see {@link Need#SCAN}
+   * @param settled the look has also seen the commits up to here that were never sent. Only they
+   *     can lie between the last commit and a keepalive.
+   * @param withoutDdlLocks transactions that held no lock of DDL after the WAL had reached {@code
+   *     lsn}, and were not visible yet. They still had all their locks, so the catalogs have
+   *     nothing to show of them.
+   */
+  public record Look(
+      Lsn lsn, IntPredicate isVisible, boolean isScan, Lsn settled, Set<Integer> withoutDdlLocks) {
+    public static final Look NONE = upTo(Lsn.ZERO, xid -> false);
+
+    /** One that holds for all events up to that LSN. */
+    public static Look upTo(Lsn lsn, IntPredicate isVisible) {
+      return new Look(lsn, isVisible, true, lsn, Set.of());
+    }
+  }
+
   private final SourceMessage.Codec codec;
   private final long capacityBytes;
   private final Lsn vouchedEarlier;
@@ -40,11 +74,9 @@ public final class HeldEvents {
 
   private long bytes;
   private int commits;
+  private int commitsWithDdl;
   private Lsn received = Lsn.ZERO;
-  private Lsn vouched = Lsn.ZERO;
-  private Lsn settled = Lsn.ZERO;
-  private IntPredicate isVisible = xid -> false;
-  private Set<Integer> withoutDdlLocks = Set.of();
+  private Look look = Look.NONE;
   private Lsn wanted = Lsn.ZERO;
 
   /** Earlier attempts have passed on the WAL up to {@code vouchedEarlier}. */
@@ -66,6 +98,7 @@ public final class HeldEvents {
     } else if (event instanceof WalEvent.Commit commit) {
       received = received.max(commit.commit().lsn());
       commits++;
+      commitsWithDdl += mayHaveDdl(commit) ? 1 : 0;
       Optional.ofNullable(reportedByOpen.remove(commit.xid()))
           .ifPresent(reported -> reportedByHeld.put(commit.xid(), reported));
     } else if (event instanceof WalEvent.Keepalive keepalive) {
@@ -96,6 +129,7 @@ public final class HeldEvents {
     bytes -= sizeOf(event);
     if (event instanceof WalEvent.Commit commit) {
       commits--;
+      commitsWithDdl -= mayHaveDdl(commit) ? 1 : 0;
       writers.remove(commit.xid());
       reportedByHeld.remove(commit.xid());
       withObstacle.remove(commit.xid());
@@ -103,20 +137,42 @@ public final class HeldEvents {
     return Optional.of(event);
   }
 
-  /** Whether the next event stays until {@link #vouch} is called. */
-  public boolean awaitsLook() {
+  private static boolean mayHaveDdl(WalEvent.Commit commit) {
+    return switch (commit.catalogWrites()) {
+      case NONE, BY_OTHERS_AT_MOST -> false;
+      case SOME, UNKNOWN -> true;
+    };
+  }
+
+  public Need need() {
+    if (!awaitsLook()) {
+      return Need.NOTHING;
+    }
+    return commits == 0 ? Need.SETTLING : commitsWithDdl == 0 ? Need.LOOK : Need.SCAN;
+  }
+
+  /** As {@link #need}. If there is one, no commit or keepalive is taken until {@link #vouch}. */
+  public Need beginLook() {
+    Need need = need();
+    if (need != Need.NOTHING) {
+      vouch(Look.NONE); // A commit could pass a waiting keepalive.
+    }
+    return need;
+  }
+
+  private boolean awaitsLook() {
     WalEvent next = events.peek();
     if (next instanceof WalEvent.Commit commit) {
       Lsn lsn = commit.commit().lsn();
-      return !vouchedEarlier.covers(lsn) && !(vouched.covers(lsn) && isJudged(commit));
+      return !vouchedEarlier.covers(lsn) && !(look.lsn().covers(lsn) && isJudged(commit));
     }
     return awaitsSettling(next) && commits == 0;
   }
 
   private boolean isJudged(WalEvent.Commit commit) {
     int xid = commit.xid();
-    return isVisible.test(xid)
-        || (withoutDdlLocks.contains(xid)
+    return (look.isVisible().test(xid) && (look.isScan() || !mayHaveDdl(commit)))
+        || (look.withoutDdlLocks().contains(xid)
             && !reportedByHeld.containsKey(xid)
             && wanted.covers(commit.commit().lsn()));
   }
@@ -130,7 +186,7 @@ public final class HeldEvents {
     for (WalEvent event : events) {
       if (event instanceof WalEvent.Commit commit
           && writers.contains(commit.xid())
-          && isVisible.test(commit.xid())) {
+          && look.isVisible().test(commit.xid())) {
         last = commit.commit().lsn();
       }
     }
@@ -146,25 +202,12 @@ public final class HeldEvents {
 
   private boolean awaitsSettling(WalEvent event) {
     return event instanceof WalEvent.Keepalive keepalive
-        && !vouchedEarlier.max(settled).covers(keepalive.lsn());
+        && !vouchedEarlier.max(look.settled().min(look.lsn())).covers(keepalive.lsn());
   }
 
-  /**
-   * The catalogs were looked at after the WAL had reached {@code lsn}. A commit is in the WAL
-   * before it is visible, and the look says nothing of one that it did not see.
-   *
-   * @param settled the look has also seen the commits up to here that were never sent. Only they
-   *     can lie between the last commit and a keepalive.
-   * @param withoutDdlLocks transactions that held no lock of DDL after the WAL had reached {@code
-   *     lsn}, and before the look. One that the look did not see still had all its locks then, so
-   *     the catalogs have nothing to show of it.
-   */
-  public void vouch(Lsn lsn, IntPredicate isVisible, Lsn settled, Set<Integer> withoutDdlLocks) {
-    this.withoutDdlLocks = withoutDdlLocks;
-    vouched = lsn;
-    this.settled = settled.min(lsn);
-    this.isVisible = isVisible;
-    wanted = withoutDdlLocks.isEmpty() ? Lsn.ZERO : lastWanted();
+  public void vouch(Look latest) {
+    look = latest;
+    wanted = latest.withoutDdlLocks().isEmpty() ? Lsn.ZERO : lastWanted();
   }
 
   /** The relations and schemas that the held commits report. */

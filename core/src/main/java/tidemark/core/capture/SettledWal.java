@@ -4,9 +4,10 @@ import java.time.Duration;
 import tidemark.core.log.Lsn;
 
 /**
- * How far the commits in the source's WAL have become visible there. That is sure once all
- * transactions have ended that had begun by then. A long one need not be committing at all, and
- * nothing tells, so it is waited for only as long as a commit should take.
+ * How far the commits in the source's WAL have finished: they are visible, and have sent their
+ * invalidations. That is sure once all transactions have ended that had begun by then. A long one
+ * need not be committing at all, and nothing tells, so it is waited for only as long as a commit
+ * should take.
  */
 public final class SettledWal {
   private static final long GRACE_NANOS = Duration.ofMillis(250).toNanos();
@@ -17,8 +18,8 @@ public final class SettledWal {
   private long sinceNanos;
 
   /**
-   * Takes a snapshot that is later than {@code flushed}, and returns the LSN up to which it sees
-   * all.
+   * Takes the transactions that were running after the WAL had reached {@code flushed}, and returns
+   * the LSN up to which all have finished.
    *
    * @param nextXid no transaction had this id yet
    */

@@ -41,6 +41,10 @@ public record QuickVersions(Map<Integer, Long> byId) {
     return new Lsn(byId.getOrDefault(UNPUBLISHED_DROP, 0L));
   }
 
+  public long tableCount() {
+    return byId.keySet().stream().filter(id -> id < TYPES || id > UNPUBLISHED_DROP).count();
+  }
+
   public boolean hasTextSearchOf(QuickVersions other) {
     return Objects.equals(byId.get(TEXT_SEARCH), other.byId.get(TEXT_SEARCH));
   }

@@ -14,6 +14,12 @@ import tidemark.core.schema.ClosureReason;
 
 /** Decodes one connection's replication messages: {@code pgoutput}, version 2, text values. */
 public final class PgOutput {
+  /**
+   * A commit record has 46 bytes or more. If its transaction has changed a relation, a count and at
+   * least three invalidation messages follow.
+   */
+  private static final int SHORTEST_COMMIT_OF_DDL = 46 + 4 + 3 * 16;
+
   /** PostgreSQL counts time from 2000. */
   public static final long EPOCH_MICROS = 946_684_800_000_000L;
 
@@ -215,8 +221,16 @@ public final class PgOutput {
   }
 
   private static WalEvent commit(int xid, ByteReader in) {
-    in.skip(9); // Flags and the commit record's start. Its end is what a restart must name.
-    return new WalEvent.Commit(xid, new TimedLsn(lsn(in), in.int64() + EPOCH_MICROS));
+    in.skip(1); // Flags.
+    Lsn start = lsn(in);
+    Lsn end = lsn(in); // This is what a restart must name.
+    long length = end.bits() - start.bits();
+    return new WalEvent.Commit(
+        xid,
+        new TimedLsn(end, in.int64() + EPOCH_MICROS),
+        length > 0 && length < SHORTEST_COMMIT_OF_DDL
+            ? WalEvent.CatalogWrites.BY_OTHERS_AT_MOST
+            : WalEvent.CatalogWrites.UNKNOWN);
   }
 
   private static WalEvent insert(WalEvent.Context context, ByteReader in) {

@@ -98,6 +98,8 @@ public sealed interface WalEvent {
   enum CatalogWrites {
     /** A walsender does not say. */
     UNKNOWN,
+    /** This commit has changed no relation. One that was not sent may have. */
+    BY_OTHERS_AT_MOST,
     NONE,
     /** This very commit did, and no other. It is sent even if it has no changes. */
     SOME

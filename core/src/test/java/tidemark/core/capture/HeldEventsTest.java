@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
+import tidemark.core.capture.HeldEvents.Look;
+import tidemark.core.capture.HeldEvents.Need;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
+import tidemark.core.source.WalEvent.CatalogWrites;
 
 class HeldEventsTest {
   private final HeldEvents held = new HeldEvents(Fixtures.TRUNCATES, 1000, new Lsn(100));
@@ -20,12 +23,29 @@ class HeldEventsTest {
     assertThat(held.take()).contains(commit(1, 100));
     assertThat(held.take()).isEmpty();
 
-    held.vouch(new Lsn(199), xid -> true, Lsn.ZERO, Set.of());
+    held.vouch(new Look(new Lsn(199), xid -> true, true, Lsn.ZERO, Set.of()));
     assertThat(held.take()).isEmpty();
-    held.vouch(new Lsn(200), xid -> xid != 2, Lsn.ZERO, Set.of());
+    held.vouch(new Look(new Lsn(200), xid -> xid != 2, true, Lsn.ZERO, Set.of()));
     assertThat(held.take()).isEmpty();
-    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO, Set.of());
+    held.vouch(new Look(new Lsn(200), xid -> true, true, Lsn.ZERO, Set.of()));
     assertThat(held.take()).contains(commit(2, 200));
+  }
+
+  @Test
+  void onlyAScanVouchesForACommitThatMayHaveDdl() {
+    WalEvent plain =
+        new WalEvent.Commit(2, new TimedLsn(new Lsn(200), 0), CatalogWrites.BY_OTHERS_AT_MOST);
+    held.add(plain);
+    assertThat(held.beginLook()).isEqualTo(Need.LOOK);
+    held.add(commit(3, 300));
+    held.vouch(new Look(new Lsn(300), xid -> true, false, Lsn.ZERO, Set.of()));
+    assertThat(held.take()).contains(plain);
+    assertThat(held.take()).isEmpty();
+
+    assertThat(held.beginLook()).isEqualTo(Need.SCAN);
+    held.vouch(Look.upTo(new Lsn(300), xid -> true));
+    assertThat(held.take()).contains(commit(3, 300));
+    assertThat(held.need()).isEqualTo(Need.NOTHING);
   }
 
   @Test
@@ -33,9 +53,9 @@ class HeldEventsTest {
     held.add(commit(2, 200));
     held.add(change(3));
     held.add(commit(3, 300));
-    held.vouch(new Lsn(199), xid -> xid == 3, Lsn.ZERO, Set.of(2));
+    held.vouch(new Look(new Lsn(199), xid -> xid == 3, true, Lsn.ZERO, Set.of(2)));
     assertThat(held.take()).as("it may have taken one since").isEmpty();
-    held.vouch(new Lsn(200), xid -> xid == 3, Lsn.ZERO, Set.of(2));
+    held.vouch(new Look(new Lsn(200), xid -> xid == 3, true, Lsn.ZERO, Set.of(2)));
     assertThat(held.take()).contains(commit(2, 200));
   }
 
@@ -50,10 +70,10 @@ class HeldEventsTest {
     roomy.add(commit(3, 300));
     roomy.add(commit(4, 400));
     assertThat(roomy.take()).contains(change(1));
-    roomy.vouch(new Lsn(400), xid -> xid % 2 == 0, Lsn.ZERO, Set.of(1, 3));
+    roomy.vouch(new Look(new Lsn(400), xid -> xid % 2 == 0, true, Lsn.ZERO, Set.of(1, 3)));
     assertThat(roomy.take()).isEmpty();
 
-    roomy.vouch(new Lsn(400), xid -> xid != 2, Lsn.ZERO, Set.of(2));
+    roomy.vouch(new Look(new Lsn(400), xid -> xid != 2, true, Lsn.ZERO, Set.of(2)));
     assertThat(roomy.take()).contains(commit(1, 100));
     assertThat(roomy.take()).contains(commit(2, 200));
   }
@@ -64,7 +84,7 @@ class HeldEventsTest {
     while (!held.isFull()) {
       held.add(change(3));
     }
-    held.vouch(new Lsn(200), xid -> false, Lsn.ZERO, Set.of(2));
+    held.vouch(new Look(new Lsn(200), xid -> false, true, Lsn.ZERO, Set.of(2)));
     assertThat(held.take()).contains(commit(2, 200));
   }
 
@@ -75,9 +95,9 @@ class HeldEventsTest {
     }
     assertThat(held.take()).isEmpty();
 
-    held.vouch(new Lsn(300), xid -> true, new Lsn(299), Set.of());
+    held.vouch(new Look(new Lsn(300), xid -> true, true, new Lsn(299), Set.of()));
     assertThat(held.take()).isEmpty();
-    held.vouch(new Lsn(300), xid -> false, new Lsn(300), Set.of());
+    held.vouch(new Look(new Lsn(300), xid -> false, true, new Lsn(300), Set.of()));
     assertThat(held.take()).isPresent();
     assertThat(held.isFull()).isFalse();
   }
@@ -86,7 +106,7 @@ class HeldEventsTest {
   void aKeepaliveHoldsUpNoCommit() {
     held.add(new WalEvent.Keepalive(new Lsn(150)));
     held.add(commit(2, 200));
-    held.vouch(new Lsn(200), xid -> true, Lsn.ZERO, Set.of());
+    held.vouch(new Look(new Lsn(200), xid -> true, true, Lsn.ZERO, Set.of()));
     assertThat(held.take()).contains(commit(2, 200));
   }
 

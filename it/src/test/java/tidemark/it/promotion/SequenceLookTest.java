@@ -82,7 +82,7 @@ class SequenceLookTest {
     properties.put("prepareThreshold", "1");
     properties.put("options", "-c lock_timeout=50ms");
     try (Connection connection = source.connect(properties)) {
-      SequenceLook look = new SequenceLook(new Session(connection));
+      SequenceLook look = new SequenceLook(new Session(connection), "SELECT", row -> {});
       look.take();
       source.execute("SELECT setval('s2100', 1002100)");
 

@@ -70,6 +70,7 @@ class DdlAmidALookTest {
         String oid = source.value("SELECT 'holds'::regclass::oid");
         String binaryOid = new String(Ints.toByteArray(Integer.parseInt(oid)), ISO_8859_1);
         AtomicBoolean doubted = new AtomicBoolean();
+        AtomicBoolean reread = new AtomicBoolean();
         AtomicBoolean swapped = new AtomicBoolean();
         proxy.observe(
             (client, request) -> {
@@ -80,7 +81,10 @@ class DdlAmidALookTest {
               } else if (request.contains(FOR_A_COMMIT) && !doubted.getAndSet(true)) {
                 // This makes the look ask for the outline of that one table.
                 source.execute("GRANT SELECT ON holds TO PUBLIC");
-              } else if (doubted.get() && (request.contains(oid) || request.contains(binaryOid))) {
+              } else if (doubted.get()
+                  && (request.contains(oid) || request.contains(binaryOid))
+                  && reread.getAndSet(true)) {
+                // The first request that names it is for its version, and comes before the listing.
                 source.execute(
                     UNREPORTED.formatted("ALTER TABLE holds RENAME TO former; " + takeName));
                 swapped.set(true);

@@ -70,9 +70,16 @@ public final class SequenceLook {
    */
   public record Result(Lsn flushed, XidSnapshot snapshot, List<Seen> sequences) {}
 
+  /** Takes the one row of a query. */
+  public interface RowTaker {
+    void take(ResultSet row) throws SQLException;
+  }
+
   private record Head(Lsn flushed, XidSnapshot snapshot, String digest) {}
 
   private final Session source;
+  private final String lastQuery;
+  private final RowTaker lastTaker;
   private final boolean showsUncalled;
   private List<ListedSequence> listed = List.of();
 
@@ -90,9 +97,15 @@ public final class SequenceLook {
 
   private String digest = "";
 
-  /** The session needs a short {@code lock_timeout}. */
-  public SequenceLook(Session source) throws SQLException {
+  /**
+   * The session needs a short {@code lock_timeout}.
+   *
+   * @param lastQuery the caller's own, which ends each round trip
+   */
+  public SequenceLook(Session source, String lastQuery, RowTaker lastTaker) throws SQLException {
     this.source = source;
+    this.lastQuery = lastQuery;
+    this.lastTaker = lastTaker;
     showsUncalled = ListedSequence.showsUncalled(source);
   }
 
@@ -104,7 +117,7 @@ public final class SequenceLook {
     for (int tried = 1; ; tried++) {
       try {
         Map<Integer, Long> values = new HashMap<>();
-        Head head = read(values);
+        Head head = read(values, true);
         if (head.digest().equals(listedDigest)) {
           return result(head, values);
         } else if (tried == MAX_TRIES) {
@@ -129,10 +142,14 @@ public final class SequenceLook {
    */
   private Result afterListing() throws SQLException {
     Head head = source.first(HEAD, this::head, quickDigest).orElseThrow();
+    try (PreparedStatement last = source.connection().prepareStatement(lastQuery)) {
+      last.execute();
+      lastTaker.take(firstRow(last));
+    }
     list();
     Map<Integer, Long> values = new HashMap<>();
     try {
-      read(values);
+      read(values, false);
     } catch (SQLException e) {
       if (Database.isUnavailable(e)) {
         throw e;
@@ -179,30 +196,38 @@ public final class SequenceLook {
             : "pg_sequence_last_value(id::oid)";
     script =
         HEAD
-            + "; "
+            + (ids.isEmpty() ? "" : "; ")
             + IntStream.range(0, ids.size())
                 .mapToObj(batch -> VALUES.formatted(value, batch))
                 .collect(Collectors.joining(NEXT_TRANSACTION));
   }
 
-  private Head read(Map<Integer, Long> values) throws SQLException {
-    try (PreparedStatement statement = source.connection().prepareStatement(script)) {
+  private Head read(Map<Integer, Long> values, boolean withLast) throws SQLException {
+    String sql = withLast ? script + "; " + lastQuery : script;
+    try (PreparedStatement statement = source.connection().prepareStatement(sql)) {
       statement.setString(1, quickDigest);
       statement.execute();
       Head head = head(firstRow(statement));
       for (List<Integer> batch : batches) {
-        while (!statement.getMoreResults()) {
-          Verify.verify(statement.getUpdateCount() != -1, "a batch has no result");
-        }
-        Long[] read = (Long[]) firstRow(statement).getArray(1).getArray();
+        Long[] read = (Long[]) nextRow(statement).getArray(1).getArray();
         for (int i = 0; i < read.length; i++) {
           if (read[i] != null) {
             values.put(batch.get(i), read[i]);
           }
         }
       }
+      if (withLast) {
+        lastTaker.take(nextRow(statement));
+      }
       return head;
     }
+  }
+
+  private static ResultSet nextRow(PreparedStatement statement) throws SQLException {
+    while (!statement.getMoreResults()) {
+      Verify.verify(statement.getUpdateCount() != -1, "a query has no result");
+    }
+    return firstRow(statement);
   }
 
   private static ResultSet firstRow(PreparedStatement statement) throws SQLException {

@@ -7,11 +7,11 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
-import tidemark.core.ddl.QuickVersions;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
@@ -24,7 +24,6 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.sequence.SequenceLook;
 import tidemark.node.io.source.objects.RowsElsewhere;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -41,15 +40,12 @@ public final class SchemaProbe {
   private static final String END_BLOCKING_DECODER =
       Sql.load(SchemaProbe.class, "end-blocking-decoder.sql");
 
-  private static final String PLAIN_WRITERS = Sql.load(SchemaProbe.class, "plain-writers.sql");
-
   private final Database database;
   private final Session session;
   private final String objectsSchema;
   private final SourceCatalog catalog;
-  private final String lookQuery;
   private final SourceNotes notes;
-  private final SequenceLook sequences;
+  private Optional<SourceLook> look = Optional.empty();
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
     this.database = database;
@@ -60,9 +56,7 @@ public final class SchemaProbe {
     session.execute("SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan");
     objectsSchema = slot.name();
     catalog = new SourceCatalog(objectsSchema);
-    lookQuery = catalog.lookQuery();
     notes = new SourceNotes(session, slot);
-    sequences = new SequenceLook(session);
   }
 
   /**
@@ -102,13 +96,12 @@ public final class SchemaProbe {
     return catalog.versions(checked(), types);
   }
 
-  public Lsn flushed() throws SQLException {
-    return session.lsn("SELECT pg_current_wal_flush_lsn()");
-  }
-
-  /** {@link #flushed}, and where the sequences stand after that. */
-  public SequenceLook.Result lookAtSequences() throws SQLException {
-    return sequences.take();
+  /** Always the same. */
+  public SourceLook look() throws SQLException {
+    if (look.isEmpty()) {
+      look = Optional.of(new SourceLook(session, catalog));
+    }
+    return look.get();
   }
 
   /** It differs after each restart or failover. */
@@ -116,25 +109,9 @@ public final class SchemaProbe {
     return session.text("SELECT pg_postmaster_start_time()");
   }
 
-  /**
-   * Must return before capture passes on a commit up to this LSN, which was {@link #flushed}. A
-   * note that has fallen below {@code earlier} is left so, for the next connection's check to
-   * judge.
-   */
-  public void allowCommits(Lsn flushed, Lsn earlier) throws SQLException {
-    if (!notes.raise(SourceNotes.Note.COMMIT_LIMIT, flushed, earlier).covers(earlier)) {
-      throw new SQLException("the source's note of commits has fallen", "08006");
-    }
-  }
-
-  /** See {@link SourceCatalog#look}. */
-  public SourceCatalog.Look look() throws SQLException {
-    return SourceCatalog.look(session, lookQuery);
-  }
-
-  /** See {@link SourceCatalog#quickVersions}. */
-  public QuickVersions quickVersions() throws SQLException {
-    return catalog.quickVersions(session);
+  /** See {@link SourceNotes#noteCommits}. */
+  public Lsn allowCommits(Lsn earlier) throws SQLException {
+    return notes.noteCommits(earlier);
   }
 
   /** See {@link SourceCatalog#recentlyChanged}. */
@@ -155,11 +132,6 @@ public final class SchemaProbe {
     Set<Integer> tables = RowsElsewhere.find(session);
     tables.removeIf(id -> known.table(id).isEmpty() || known.closed().containsKey(id));
     return tables;
-  }
-
-  /** See {@code plain-writers.sql}. */
-  public Set<Integer> plainWriters() throws SQLException {
-    return Set.copyOf(session.list(PLAIN_WRITERS, row -> row.getInt(1)));
   }
 
   /** See {@link SourceObjects#isIntact}. */
@@ -231,7 +203,7 @@ public final class SchemaProbe {
   /** Returns an LSN above every commit so far, which the walsender is sure to report. */
   public Lsn flush() throws SQLException {
     session.call("SELECT pg_logical_emit_message(true, ?, '')", objectsSchema);
-    return flushed();
+    return session.lsn("SELECT pg_current_wal_flush_lsn()");
   }
 
   public Lsn announce(SourceMessage message) throws SQLException {

@@ -133,23 +133,62 @@ public final class SourceNotes {
     raise(note, lsn, Lsn.ZERO);
   }
 
+  /**
+   * Raises {@link Note#COMMIT_LIMIT} to where the WAL is flushed, in one round trip, and returns
+   * that LSN. A note that has fallen below {@code earlier} is left so, for the next connection's
+   * check to judge.
+   */
+  Lsn noteCommits(Lsn earlier) throws SQLException {
+    if (earlier.equals(Lsn.ZERO)) {
+      checkSequences();
+    }
+    return call(
+        Note.COMMIT_LIMIT,
+        "(?, lsn, ?), lsn FROM int8(pg_current_wal_flush_lsn() - '0/0') lsn",
+        row -> {
+          if (row.getLong(1) < earlier.bits()) {
+            throw new SQLException("the source's note of commits has fallen", "08006");
+          }
+          return new Lsn(row.getLong(2));
+        },
+        Note.COMMIT_LIMIT.sequence(),
+        earlier.bits());
+  }
+
   /** Returns the note as it was, and leaves it so if that is below {@code expected}. */
   Lsn raise(Note note, Lsn lsn, Lsn expected) throws SQLException {
+    checkSequences();
+    return call(
+        note,
+        "(?, ?, ?)",
+        row -> new Lsn(row.getLong(1)),
+        note.sequence(),
+        lsn.bits(),
+        expected.bits());
+  }
+
+  private void checkSequences() throws SQLException {
     if (!hasSequences(session, objectsSchema)) {
       SlotProblems.checkSchema(session, objectsSchema);
       throw SlotProblems.lost("a sequence of " + objectsSchema + "_notes");
     }
-    String call = "SELECT " + objectsSchema + ".raise_note(?, ?, ?)";
+  }
+
+  /** Calls {@code raise_note}; {@code rest} follows its name. */
+  private Lsn call(Note note, String rest, Session.RowReader<Lsn> reader, Object... parameters)
+      throws SQLException {
+    String call = "SELECT " + objectsSchema + ".raise_note" + rest;
     // A statement that waited on would keep its snapshot, and hold up the users' index builds.
     for (int tries = 0; tries < LOCK_TRIES; tries++) {
       try {
-        return new Lsn(
-            SourceObjects.guarded(session, objectsSchema)
-                .number(call, note.sequence(), lsn.bits(), expected.bits()));
+        return SourceObjects.guarded(session, objectsSchema)
+            .first(call, reader, parameters)
+            .orElseThrow();
       } catch (SQLException e) {
         if (!Database.isLockWait(e)) {
           if (!Database.isUnavailable(e)) {
             SlotProblems.checkSchema(session, objectsSchema); // That explains a failed guard.
+            checkSequences();
           }
           throw e;
         }

@@ -4,12 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.HeldEvents;
+import tidemark.core.capture.LookSchedule;
 import tidemark.core.capture.ResyncPiece;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
@@ -125,23 +125,33 @@ final class CaptureLoop {
     }
   }
 
-  /** Returns whether events wait for {@link #vouch}. Until then the catalog stays as it is. */
-  boolean awaitHeld(long timeoutNanos) throws InterruptedException {
-    awaitsLook.await(timeoutNanos);
-    synchronized (this) {
-      boolean waits = held.awaitsLook();
-      if (waits) {
-        // A commit could pass a waiting keepalive.
-        held.vouch(Lsn.ZERO, xid -> false, Lsn.ZERO, Set.of());
+  /**
+   * Returns once events wait for a look, and that is due. The catalog then stays as it is until
+   * {@link #vouch}.
+   */
+  HeldEvents.Need awaitLook(LookSchedule schedule) throws InterruptedException {
+    while (true) {
+      HeldEvents.Need need;
+      long nanos = HEARTBEAT_NANOS;
+      synchronized (this) {
+        need = held.need();
+        if (need != HeldEvents.Need.NOTHING) {
+          nanos = schedule.nanosUntilLook(need, lastCutNanos + busyNanos, System.nanoTime());
+          if (nanos <= 0) {
+            return held.beginLook();
+          }
+        }
       }
-      return waits;
+      if (need == HeldEvents.Need.NOTHING || need == HeldEvents.Need.SETTLING) {
+        awaitsLook.await(nanos);
+      } else {
+        new Signal().await(nanos); // Further events change nothing. A sleep would be rounded up.
+      }
     }
   }
 
-  /** See {@link HeldEvents#vouch}. */
-  synchronized void vouch(
-      Lsn lsn, IntPredicate isVisible, Lsn settled, Set<Integer> withoutDdlLocks) {
-    held.vouch(lsn, isVisible, settled, withoutDdlLocks);
+  synchronized void vouch(HeldEvents.Look look) {
+    held.vouch(look);
     acknowledgements.signal().raise();
   }
 
@@ -196,7 +206,8 @@ final class CaptureLoop {
       lastFlush = capture.read();
       long sent = capture.framesSent();
       capture.flush(heartbeat);
-      busyNanos = Math.max(flushIntervalNanos, (capture.framesSent() - sent) * GAP_PER_FRAME_NANOS);
+      long frames = capture.framesSent() - sent;
+      busyNanos = frames == 0 ? 0 : Math.max(flushIntervalNanos, frames * GAP_PER_FRAME_NANOS);
       lastCutNanos = now;
     }
     return lastCutNanos + gapNanos() - now;

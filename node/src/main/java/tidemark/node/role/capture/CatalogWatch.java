@@ -17,6 +17,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.capture.HeldEvents;
+import tidemark.core.capture.HeldEvents.Look;
+import tidemark.core.capture.HeldEvents.Need;
+import tidemark.core.capture.LookSchedule;
 import tidemark.core.capture.SettledWal;
 import tidemark.core.ddl.QuickVersions;
 import tidemark.core.ddl.SchemaChange;
@@ -36,12 +40,12 @@ import tidemark.node.bootstrap.setup.EarlyClosureRecord;
 import tidemark.node.io.sequence.SequenceLook;
 import tidemark.node.io.source.SchemaProbe;
 import tidemark.node.io.source.Source;
-import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.SourceLook;
 
 /**
- * Vouches for the events that capture {@linkplain tidemark.core.capture.HeldEvents holds}, by a
- * quick look at the source's catalogs that locks no table. What has changed there without a report
- * is closed first. Finding out what became of it is left to the {@link SchemaComparison}.
+ * Vouches for the events that capture {@linkplain HeldEvents holds}, by a quick look at the
+ * source's catalogs that locks no table. What has changed there without a report is closed first.
+ * Finding out what became of it is left to the {@link SchemaComparison}.
  */
 final class CatalogWatch {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogWatch.class);
@@ -49,16 +53,6 @@ final class CatalogWatch {
 
   /** A flood of DDL must not keep a look from ending. */
   private static final int MAX_COMPARISONS_AGAIN = 2;
-
-  /** The pause is this many times as long as a look, so quick ones take a third of a core. */
-  private static final int PAUSE_FACTOR = 2;
-
-  private static final long SHORTEST_PAUSE_NANOS = Duration.ofMillis(3).toNanos();
-
-  /** A look that was slow for a passing reason must not hold up the next for long. */
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
-
-  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
 
   /**
    * Reading the source's locks briefly stops all who take one, and most commits are seen sooner.
@@ -87,6 +81,7 @@ final class CatalogWatch {
   private final EarlyClosureRecord record;
   private final SequenceMarker sequenceMarker;
   private final SettledWal settledWal = new SettledWal();
+  private final LookSchedule schedule = new LookSchedule(System.nanoTime());
 
   /** The version at which each relation was last found to match capture's catalog. */
   private final Map<Integer, Long> agreed = new HashMap<>();
@@ -94,9 +89,12 @@ final class CatalogWatch {
   private Catalog agreedWith = Catalog.EMPTY;
 
   /** While neither changes, there is nothing more to close. */
-  private long judgedDigest;
+  private Optional<QuickVersions> judgedVersions = Optional.empty();
 
   private Optional<Catalog> judgedCatalog = Optional.empty();
+
+  /** A child can leave such a parent, and neither is invalidated. */
+  private boolean hasParentWithoutColumns;
 
   /** What a look is compared with. */
   private Baseline baseline;
@@ -149,100 +147,99 @@ final class CatalogWatch {
   void run(Scope attempt) throws Exception {
     Optional<SchemaProbe> probe = source.schemaProbe(attempt, slot);
     if (probe.isEmpty()) {
-      captureLoop.vouch(Lsn.MAX, xid -> true, Lsn.MAX, Set.of());
+      captureLoop.vouch(Look.upTo(Lsn.MAX, xid -> true));
       Thread.sleep(Long.MAX_VALUE);
     }
     String sourceStart = probe.get().sourceStart();
     scannedBacklog
         .get()
         .filter(it -> it.slot().equals(slot.name()) && it.sourceStart().equals(sourceStart))
-        .ifPresent(it -> captureLoop.vouch(it.end(), it.snapshot()::sees, it.end(), Set.of()));
+        .ifPresent(it -> captureLoop.vouch(Look.upTo(it.end(), it.snapshot()::sees)));
     while (true) {
-      if (captureLoop.awaitHeld(IDLE_NANOS)) {
-        TimeUnit.NANOSECONDS.sleep(lookUnlessLocked(probe.get()));
+      Need need = captureLoop.awaitLook(schedule);
+      try {
+        look(probe.get(), need);
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          throw e;
+        }
+        WARNINGS.warn("capture waits for a lock on the source's system catalogs");
+        TimeUnit.NANOSECONDS.sleep(LookSchedule.LONGEST_PAUSE_NANOS);
       }
     }
   }
 
-  /** Returns the nanoseconds to pause for. */
-  private long lookUnlessLocked(SchemaProbe probe) throws Exception {
-    try {
-      boolean forCommit = noteHeldCommits(probe);
-      long began = System.nanoTime();
-      Set<Integer> plain = new HashSet<>();
-      SequenceLook.Result sequences = probe.lookAtSequences();
-      Lsn flushed = sequences.flushed();
-      if (staysInvisible(began)) {
-        plain.addAll(probe.plainWriters());
-      }
-      SourceCatalog.Look look = probe.look();
-      long pause = PAUSE_FACTOR * (System.nanoTime() - began);
-      Lsn settled = settledWal.observe(flushed, look.oldestRunning(), look.nextXid(), began);
-      Lsn scannedBefore = scannedUpTo;
-      Lsn marked = sequenceMarker.mark(sequences, (at, marks) -> addEarly(probe, at, marks));
-      Lsn vouched = judge(probe, look).orElse(flushed).min(flushed).min(marked);
-      // The earlier of the two snapshots counts.
-      XidSnapshot snapshot = sequences.snapshot();
-      plain.removeIf(look.snapshot()::sees);
-      if (!scannedUpTo.equals(scannedBefore)) {
-        scannedBacklog.set(
-            Optional.of(new ScannedBacklog(slot.name(), probe.sourceStart(), vouched, snapshot)));
-      }
-      if (forCommit) {
-        captureLoop.vouch(vouched.min(commitLimit), snapshot::sees, settled, plain);
-      } else {
-        // A commit that has come since has no note.
-        captureLoop.vouch(vouched, xid -> false, settled, Set.of());
-      }
-      return Math.min(LONGEST_PAUSE_NANOS, Math.max(SHORTEST_PAUSE_NANOS, pause));
-    } catch (SQLException e) {
-      if (!Database.isLockWait(e)) {
-        throw e;
-      }
-      WARNINGS.warn("capture waits for a lock on the source's system catalogs");
-      return LONGEST_PAUSE_NANOS;
+  private void look(SchemaProbe probe, Need need) throws Exception {
+    SourceLook look = probe.look();
+    long began = System.nanoTime();
+    long heldNanos = heldFor(began);
+    Lsn settled = Lsn.ZERO;
+    if (need == Need.SETTLING) {
+      settled = look.settle(settledWal, began);
+    } else if (awaited.filter(held -> !commitLimit.covers(held.commit().lsn())).isPresent()) {
+      commitLimit = probe.allowCommits(commitLimit);
     }
+    long noted = System.nanoTime();
+    SequenceLook.Result sequences = look.take();
+    Lsn flushed = sequences.flushed();
+    XidSnapshot snapshot = sequences.snapshot();
+    Set<Integer> plain = heldNanos >= INVISIBLE_NANOS ? look.plainWriters() : Set.of();
+    Catalog catalog = captureLoop.catalog();
+    QuickVersions versions =
+        need == Need.SCAN || hasParentWithoutColumns ? look.scanVersions() : look.versions();
+    long took = System.nanoTime() - noted;
+
+    Lsn scannedBefore = scannedUpTo;
+    Lsn marked = sequenceMarker.mark(sequences, (at, marks) -> addEarly(probe, at, marks));
+    Lsn vouched = flushed.min(marked);
+    if (!isJudged(catalog, versions)) {
+      vouched = judge(probe, catalog, versions).orElse(vouched).min(vouched);
+    }
+    if (!scannedUpTo.equals(scannedBefore) && look.hasScanned()) {
+      scannedBacklog.set(
+          Optional.of(new ScannedBacklog(slot.name(), probe.sourceStart(), vouched, snapshot)));
+    }
+    captureLoop.vouch(
+        need == Need.SETTLING
+            ? new Look(vouched, xid -> false, false, settled, plain) // No commit has a note.
+            : new Look(
+                vouched.min(commitLimit), snapshot::sees, look.hasScanned(), settled, plain));
+    schedule.looked(took, heldNanos, System.nanoTime());
   }
 
-  /** A commit that waits for a synchronous standby does, for as long as that is down. */
-  private boolean staysInvisible(long nowNanos) {
+  /** A commit that waits for a synchronous standby is held for as long as that is down. */
+  private long heldFor(long nowNanos) {
     Optional<WalEvent.Commit> held = captureLoop.heldCommit();
-    if (!held.equals(awaited)) {
+    if (held.isEmpty() || !held.equals(awaited)) {
       awaited = held;
       awaitedSinceNanos = nowNanos;
     }
-    return held.isPresent() && nowNanos - awaitedSinceNanos >= INVISIBLE_NANOS;
+    return nowNanos - awaitedSinceNanos;
   }
 
-  /** Returns whether a commit is held. See {@link SchemaProbe#allowCommits}. */
-  private boolean noteHeldCommits(SchemaProbe probe) throws SQLException {
-    Optional<Lsn> commit = captureLoop.heldCommit().map(held -> held.commit().lsn());
-    if (commit.isPresent() && !commitLimit.covers(commit.get())) {
-      Lsn flushed = probe.flushed();
-      probe.allowCommits(flushed, commitLimit);
-      commitLimit = flushed;
-    }
-    return commit.isPresent();
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isJudged(Catalog catalog, QuickVersions versions) {
+    return judgedCatalog.orElse(null) == catalog && judgedVersions.equals(Optional.of(versions));
   }
 
   /** Closes what needs it. Returns an LSN if the look does not hold beyond that. */
-  @SuppressWarnings("ReferenceEquality")
-  private Optional<Lsn> judge(SchemaProbe probe, SourceCatalog.Look look) throws Exception {
-    Catalog catalog = captureLoop.catalog();
-    if (judgedCatalog.orElse(null) == catalog && judgedDigest == look.digest()) {
-      return Optional.empty();
-    }
+  private Optional<Lsn> judge(SchemaProbe probe, Catalog catalog, QuickVersions found)
+      throws Exception {
     judgedCatalog = Optional.empty();
     Lsn commit = captureLoop.earlyClosureCommit();
     if (!commit.equals(latestCommit)) {
       baseline = latest;
     }
-    QuickVersions versions = probe.quickVersions();
+    QuickVersions versions = found;
     UnreportedDdl ddl = compare(probe, catalog, versions);
     // The outlines are newer than the versions. They can show a table's rename, and lack the table,
     // new or not, to which the same transaction gave its name.
-    for (int again = 0; again < MAX_COMPARISONS_AGAIN && !ddl.differing().isEmpty(); again++) {
-      QuickVersions later = probe.quickVersions();
+    for (int again = 0;
+        again < MAX_COMPARISONS_AGAIN
+            && !ddl.differing().isEmpty()
+            && ddl.needsMoreThan(reported());
+        again++) {
+      QuickVersions later = probe.look().scanVersions();
       if (later.equals(versions)) {
         break;
       }
@@ -265,8 +262,9 @@ final class CatalogWatch {
     if (reported.isEmpty() || !closed) {
       return Optional.of(captureLoop.received());
     }
-    judgedDigest = look.digest();
+    judgedVersions = Optional.of(versions);
     judgedCatalog = Optional.of(catalog);
+    hasParentWithoutColumns = catalog.parents().stream().anyMatch(it -> it.columns().isEmpty());
     return Optional.empty();
   }
 

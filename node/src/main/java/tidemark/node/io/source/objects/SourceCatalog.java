@@ -15,10 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
-import tidemark.core.ddl.QuickVersions;
 import tidemark.core.ddl.RelationState;
 import tidemark.core.ddl.SchemaChange;
-import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
@@ -51,15 +49,6 @@ public final class SourceCatalog {
       new RateLimitedLog(LoggerFactory.getLogger(SourceCatalog.class));
 
   private static final String OWN_TEXT_SEARCH = "\"text_search\": \"own\"";
-
-  private static final String LOOK =
-      """
-      SELECT s::text, pg_snapshot_xmin(s)::text::int8, pg_snapshot_xmax(s)::text::int8 + age(pg_snapshot_xmax(s)::xid),
-        (SELECT coalesce(bit_xor(hashint8extended(version, id)), 0) FROM (%s) versions)
-      FROM pg_current_snapshot() s""";
-
-  /** A digest of the {@link #quickVersions}, and the snapshot in which they were read. */
-  public record Look(XidSnapshot snapshot, long oldestRunning, long nextXid, long digest) {}
 
   /** The present basis of the generated columns at these places among those asked for. */
   record Basis(List<Integer> places, String basis) {}
@@ -289,13 +278,6 @@ public final class SourceCatalog {
     return versions;
   }
 
-  /** See {@code quick-versions.sql}. */
-  public QuickVersions quickVersions(Session session) throws SQLException {
-    Map<Integer, Long> versions = new HashMap<>();
-    session.list(query("quick-versions.sql"), row -> versions.put(row.getInt(1), row.getLong(2)));
-    return new QuickVersions(versions);
-  }
-
   /** See {@code recently-changed.sql}. */
   public Set<Integer> recentlyChanged(Session session) throws SQLException {
     return new TreeSet<>(session.list(query("recently-changed.sql"), row -> row.getInt(1)));
@@ -335,24 +317,6 @@ public final class SourceCatalog {
           .forEach(place -> changed.add(owners.get(place)));
     }
     return changed;
-  }
-
-  /** The query for {@link #look}, which is run too often to be put together each time. */
-  public String lookQuery() {
-    return LOOK.formatted(query("quick-versions.sql"));
-  }
-
-  public static Look look(Session session, String query) throws SQLException {
-    return session
-        .first(
-            query,
-            row ->
-                new Look(
-                    XidSnapshot.parse(row.getString(1)),
-                    row.getLong(2),
-                    row.getLong(3),
-                    row.getLong(4)))
-        .orElseThrow();
   }
 
   /** The outlines of those of the relations that exist and are replicated. It locks none. */

@@ -1,0 +1,75 @@
+package tidemark.node.io.source;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Set;
+import tidemark.core.capture.SettledWal;
+import tidemark.core.ddl.QuickVersions;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.XidSnapshot;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.sequence.SequenceLook;
+import tidemark.node.io.source.objects.CatalogTripwire;
+import tidemark.node.io.source.objects.SourceCatalog;
+
+/** The questions to the source that commits wait for. Most need one round trip, {@link #take}. */
+public final class SourceLook {
+  private static final String PLAIN_WRITERS = Sql.load(SourceLook.class, "plain-writers.sql");
+  private static final String UNFINISHED = Sql.load(SourceLook.class, "unfinished.sql");
+
+  private final Session session;
+  private final CatalogTripwire tripwire;
+  private final SequenceLook sequences;
+
+  SourceLook(Session session, SourceCatalog catalog) throws SQLException {
+    this.session = session;
+    // A worker has a cache of its own.
+    session.execute("SET max_parallel_workers_per_gather = 0; SET jit = off");
+    tripwire = new CatalogTripwire(session, catalog);
+    sequences = new SequenceLook(session, tripwire.query(), tripwire::note);
+  }
+
+  /** Where the WAL ends, and where the sequences stand after that. */
+  public SequenceLook.Result take() throws SQLException {
+    return sequences.take();
+  }
+
+  /** They have the DDL of all transactions that had finished at the last {@link #take}. */
+  public QuickVersions versions() throws SQLException {
+    return tripwire.versions();
+  }
+
+  /** They have the DDL of all transactions that are visible. */
+  public QuickVersions scanVersions() throws SQLException {
+    return tripwire.scan();
+  }
+
+  /** Whether there has been a scan since the last {@link #take}. */
+  public boolean hasScanned() {
+    return tripwire.hasScanned();
+  }
+
+  /** The LSN up to which the transactions have finished; see {@link SettledWal}. */
+  public Lsn settle(SettledWal wal, long nowNanos) throws SQLException {
+    return session
+        .first(
+            UNFINISHED,
+            row ->
+                wal.observe(
+                    Lsn.parse(row.getString(1)),
+                    row.getLong(2) - row.getLong(3),
+                    row.getLong(2),
+                    nowNanos))
+        .orElseThrow();
+  }
+
+  /**
+   * Those of {@code plain-writers.sql} that are not visible afterwards, and so had all their locks.
+   */
+  public Set<Integer> plainWriters() throws SQLException {
+    Set<Integer> plain = new HashSet<>(session.list(PLAIN_WRITERS, row -> row.getInt(1)));
+    plain.removeIf(XidSnapshot.parse(session.text("SELECT pg_current_snapshot()::text"))::sees);
+    return plain;
+  }
+}

@@ -1,0 +1,152 @@
+package tidemark.node.io.source.objects;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ddl.QuickVersions;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+
+/**
+ * Keeps the source's {@link QuickVersions}, and scans the catalogs only when they have changed.
+ *
+ * <p>A backend caches which relation has which file. It drops a relation's entry when that is
+ * invalidated, and all entries of files without a relation when any is. Its statistics show whether
+ * it had an entry. So one question tells whether any relation has changed, and a second which. Most
+ * often that is autovacuum's doing, and their versions are as they were.
+ *
+ * <p>A transaction sends its invalidations just after it has become visible, and before it releases
+ * its locks. Only {@link #scan} is sure to see one in between.
+ */
+public final class CatalogTripwire {
+  /** See {@code scan-versions.sql}. */
+  private static final int SMALL_CATALOGS = 4;
+
+  private record Scan(QuickVersions versions, long smallCatalogs) {}
+
+  private record Invalidated(long tables, int[] ids) {}
+
+  private final Session session;
+  private final String query;
+  private final String invalidatedQuery;
+  private final String someVersionsQuery;
+  private final String scanQuery;
+
+  private Optional<Scan> last = Optional.empty();
+
+  /** Whether a relation has been invalidated since {@link #last} was known to hold. */
+  private boolean isTripped;
+
+  private boolean hasScanned;
+
+  public CatalogTripwire(Session session, SourceCatalog catalog) throws SQLException {
+    this.session = session;
+    String tripwire = catalog.query("tripwire.sql", Map.of("file", "1, 1"));
+    query = worksOn(session, tripwire) ? tripwire : "SELECT NULL::bool, 0";
+    invalidatedQuery =
+        catalog.query("invalidated.sql", Map.of("file", "reltablespace, relfilenode"));
+    someVersionsQuery =
+        catalog.query("quick-versions.sql", Map.of("is_wanted", "id = ANY (?::int4[]::oid[])"));
+    scanQuery = catalog.query("scan-versions.sql", Map.of("is_wanted", "true"));
+  }
+
+  /** A new backend has nothing in its cache, and has to say so. */
+  private static boolean worksOn(Session session, String tripwire) throws SQLException {
+    String why = "track_counts is off, or the session is not new";
+    try {
+      if (session.queryBoolean(tripwire)) {
+        return true;
+      }
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e) || Database.isLockWait(e)) {
+        throw e;
+      }
+      why = Database.firstLine(e);
+    }
+    LoggerFactory.getLogger(CatalogTripwire.class)
+        .warn("each commit waits for a scan of the source's catalogs: {}", why);
+    return false;
+  }
+
+  /** The caller sends this with each look, and gives its row to {@link #note}. */
+  public String query() {
+    return query;
+  }
+
+  public void note(ResultSet row) throws SQLException {
+    hasScanned = false;
+    isTripped |= row.getBoolean(1);
+    boolean canTell = !row.wasNull();
+    long smallCatalogs = row.getLong(2);
+    last = last.filter(scan -> canTell && scan.smallCatalogs() == smallCatalogs);
+  }
+
+  /** As of the last {@link #note}, or later. While they do not change, it is the same object. */
+  public QuickVersions versions() throws SQLException {
+    if (last.isEmpty() || (isTripped && !stillHold(last.get().versions()))) {
+      return scan();
+    }
+    isTripped = false;
+    return last.get().versions();
+  }
+
+  /** Asking uses up the evidence, so after a failure nothing is known. */
+  private boolean stillHold(QuickVersions known) throws SQLException {
+    Optional<Scan> doubted = last;
+    last = Optional.empty();
+    Invalidated invalidated = invalidated();
+    if (invalidated.tables() != known.tableCount()) {
+      return false;
+    }
+    Map<Integer, Long> now = read(someVersionsQuery, (Object) invalidated.ids());
+    if (IntStream.of(invalidated.ids())
+        .allMatch(id -> Objects.equals(now.get(id), known.byId().get(id)))) {
+      last = doubted;
+    }
+    return last.isPresent();
+  }
+
+  private Invalidated invalidated() throws SQLException {
+    return session
+        .first(
+            invalidatedQuery,
+            row ->
+                new Invalidated(
+                    row.getLong(1),
+                    Stream.of((Integer[]) row.getArray(2).getArray())
+                        .mapToInt(id -> id)
+                        .distinct()
+                        .toArray()))
+        .orElseThrow();
+  }
+
+  /** Reads them all, in one snapshot. */
+  public QuickVersions scan() throws SQLException {
+    Optional<QuickVersions> before = last.map(Scan::versions);
+    last = Optional.empty();
+    Map<Integer, Long> byId = read(scanQuery);
+    long smallCatalogs = byId.remove(SMALL_CATALOGS);
+    QuickVersions now = new QuickVersions(byId);
+    last = Optional.of(new Scan(before.filter(now::equals).orElse(now), smallCatalogs));
+    isTripped = false;
+    hasScanned = true;
+    return last.get().versions();
+  }
+
+  /** Since the last {@link #note}. */
+  public boolean hasScanned() {
+    return hasScanned;
+  }
+
+  private Map<Integer, Long> read(String sql, Object... parameters) throws SQLException {
+    Map<Integer, Long> byId = new HashMap<>();
+    session.list(sql, row -> byId.put(row.getInt(1), row.getLong(2)), parameters);
+    return byId;
+  }
+}
