@@ -18,6 +18,9 @@ import tidemark.core.log.TimedLsn;
  * then is the {@link RecoveryTarget} set, and the new head serves once it has reached that. None of
  * this is needed to resume the head that is already active, so readers do not notice a change of
  * gate.
+ *
+ * <p>A head whose lease has expired still answers while every copy has its token, so that readers
+ * need no gate. Hence at least one copy must have the new token.
  */
 final class HeadPublisher {
   /** Longer than a change of gate takes. */
@@ -49,10 +52,16 @@ final class HeadPublisher {
   private final ClusterState cluster;
   private final SiteState site;
   private final SpareHeads spares;
+  private final HeadCommitTimes commitTimes;
   private Phase phase = Phase.DISCONNECTED;
 
   /** The action that has yet to be answered. */
   private Optional<HeadAction> underWay = Optional.empty();
+
+  private long startedNanos;
+
+  /** A spare that is to take over because it is faster. */
+  private OptionalInt successor = OptionalInt.empty();
 
   /** The head that the latest session was for; empty before the first. */
   private OptionalInt head = OptionalInt.empty();
@@ -63,6 +72,8 @@ final class HeadPublisher {
   /** No lease that this or an earlier gate has granted runs from a later time. */
   private long leasedNanos;
 
+
+  /** When the last renewal ended. From its start, a slow head would have time for nothing else. */
   private long renewedNanos;
 
   /** The old head, for as long as it may hold a lease without end. */
@@ -83,7 +94,8 @@ final class HeadPublisher {
   HeadPublisher(ClusterState cluster, SiteState site, long nowNanos) {
     this.cluster = cluster;
     this.site = site;
-    spares = new SpareHeads(site, nowNanos);
+    commitTimes = new HeadCommitTimes(site.spec().heads(), nowNanos);
+spares = new SpareHeads(site, commitTimes, nowNanos);
     leasedNanos = cluster.leadership().leaderAtNanos();
   }
 
@@ -92,6 +104,9 @@ final class HeadPublisher {
       session.orElseThrow().review(step);
     }
     recovery.ifPresent(target -> target.review(site.publishedAtMostAsReviewed()));
+    if (phase == Phase.ACTIVE && successor.isEmpty()) {
+      successor = commitTimes.review(head.getAsInt(), step.now());
+    }
     spares.advance(step);
     advance(step);
   }
@@ -141,7 +156,11 @@ final class HeadPublisher {
   }
 
   private void answered(HeadAction action, HeadEvent answer, Step step) {
+    if (action instanceof HeadAction.Publish || action instanceof HeadAction.Serve) {
+      commitTimes.committed(head.getAsInt(), step.since(startedNanos));
+    }
     if (answer instanceof HeadEvent.Failed failed) {
+      head.ifPresent(commitTimes::sessionFailed);
       phase = Phase.DISCONNECTED;
       failure = failed.reason();
       session = Optional.empty();
@@ -149,7 +168,8 @@ final class HeadPublisher {
       site.closed();
     } else if (answer instanceof HeadEvent.RecordRead recorded) {
       // A new gate starts with the head that readers are on; after a failure, it tries the next.
-      int next = (head.isPresent() ? head.getAsInt() + 1 : recorded.head()) % site.spec().heads();
+      int next = successor.orElse((head.isPresent() ? head.getAsInt() + 1 : recorded.head()) % site.spec().heads());
+successor = OptionalInt.empty();
       head = OptionalInt.of(next);
       recordedEpoch = recorded.epoch();
       spares.setActive(next);
@@ -166,8 +186,10 @@ final class HeadPublisher {
       afterTimedLease = activated.afterTimedLease() || site.spec().heads() > 1;
       begin(Phase.AWAITING_OLD_HEAD, session.orElseThrow().token(), activated.consistent(), step);
     } else if (action instanceof HeadAction.Serve) {
+      renewedNanos = step.now();
       site.opened();
     } else if (action instanceof HeadAction.Refuse) {
+      renewedNanos = step.now();
       site.closed();
     } else {
       session.orElseThrow().answered(action, answer, step).ifPresent(next -> start(next, step));
@@ -196,6 +218,10 @@ final class HeadPublisher {
       start(new HeadAction.ReadRecord(site.name()), step);
       return;
     }
+    if (successor.isPresent()) {
+      start(new HeadAction.Abandon(site.name(), "a spare head commits far faster"), step);
+      return;
+    }
     ActiveHead active = session.orElseThrow();
     boolean awaiting = phase == Phase.AWAITING_OLD_HEAD || phase == Phase.AWAITING_ALL_FENCES;
     if (awaiting && hasOldHeadStopped(step)) {
@@ -205,7 +231,7 @@ final class HeadPublisher {
       active.review(step);
     } else if (phase == Phase.AWAITING_OLD_HEAD && step.since(leasedNanos) >= LEASE_OVER_NANOS) {
       phase = Phase.AWAITING_ALL_FENCES;
-      failure = ENDLESS_LEASE.formatted(former.orElseThrow().location());
+      failure = former.map(it -> ENDLESS_LEASE.formatted(it.location())).orElse("");
       active.review(step);
     }
     if (phase == Phase.CATCHING_UP && hasRecovered(recovery.orElseThrow(), active.applied())) {
@@ -222,12 +248,12 @@ final class HeadPublisher {
   }
 
   private boolean hasOldHeadStopped(Step step) {
-    boolean leaseIsOver =
-        former.isEmpty() && (!afterTimedLease || step.since(leasedNanos) >= LEASE_OVER_NANOS);
+    boolean leaseIsOver = former.isEmpty() && (!afterTimedLease || (step.since(leasedNanos) >= LEASE_OVER_NANOS && site.copies().stream().anyMatch(this::isFenced)));
     return leaseIsOver
         || (former.map(HeadEvent.FormerHead::canBeFenced).orElse(true)
-            && site.copies().stream().allMatch(copy -> copy.fence() >= site.headEpoch()));
-  }
+            && site.copies().stream().allMatch(this::isFenced)); }
+
+ private boolean isFenced(CopyState copy) { return copy.fence() >= site.headEpoch(); }
 
   private boolean hasRecovered(RecoveryTarget target, TimedLsn applied) {
     target.applied(applied);
@@ -249,7 +275,6 @@ final class HeadPublisher {
           site.name(), head.getAsInt(), site.consistent());
     }
     serving = Optional.of(serve);
-    renewedNanos = step.now();
     if (!serve) {
       return Optional.of(new HeadAction.Refuse(site.name()));
     }

@@ -29,6 +29,7 @@ final class SpareHeads {
     boolean connected;
     String failure = "";
     Optional<MaintainSpareHead> underWay = Optional.empty();
+    long startedNanos;
     long dueNanos;
 
     /** Where the latest catalog began that it has got in this session. */
@@ -38,6 +39,7 @@ final class SpareHeads {
   }
 
   private final SiteState site;
+  private final HeadCommitTimes commitTimes;
 
   /** By head. Empty if the site has only one. */
   private final List<Spare> spares = new ArrayList<>();
@@ -49,7 +51,8 @@ final class SpareHeads {
 
   private long wantedNanos;
 
-  SpareHeads(SiteState site, long nowNanos) {
+  SpareHeads(SiteState site, HeadCommitTimes commitTimes, long nowNanos) {
+this.commitTimes = commitTimes;
     this.site = site;
     wanted = site.catalogs().at(Lsn.ZERO);
     wantedNanos = nowNanos;
@@ -97,12 +100,14 @@ final class SpareHeads {
     } else if (event instanceof SpareHeadEvent.Failed failed) {
       spare.connected = false;
       spare.failure = failed.reason();
+commitTimes.sessionFailed(event.head());
     } else if (event instanceof SpareHeadEvent.Maintained done) {
       Optional<MaintainSpareHead.Schema> asked = spare.underWay.orElseThrow().schema();
       if (asked.isPresent() && done.hasTarget()) {
         spare.has = spare.has.max(asked.get().target().since());
       }
       spare.quarantined = asked.isPresent() ? done.quarantined() : List.of();
+if (spare.underWay.get().commits()) { commitTimes.committed(event.head(), step.since(spare.startedNanos)); }
     }
     spare.underWay = Optional.empty();
     advance(step);
@@ -112,14 +117,15 @@ final class SpareHeads {
     for (int head = 0; head < spares.size(); head++) {
       Spare spare = spares.get(head);
       if (spare.connected && spare.underWay.isEmpty() && step.since(spare.dueNanos) >= 0) {
-        spare.dueNanos = step.now() + MAINTAIN_NANOS;
+        spare.startedNanos = step.now();
+spare.dueNanos = step.now() + MAINTAIN_NANOS;
         spare.underWay =
             Optional.of(
                 new MaintainSpareHead(
                     site.name(),
                     head,
                     site.headEpoch(),
-                    head == active ? Optional.empty() : Optional.of(schema())));
+                    head == active ? Optional.empty() : Optional.of(schema()), commitTimes.isToBeTimed(head, active)));
         step.add(spare.underWay.get());
       }
     }
@@ -131,8 +137,11 @@ final class SpareHeads {
         .mapToObj(
             head ->
                 new ClusterSnapshot.SpareHead(
-                    head, spares.get(head).failure, spares.get(head).quarantined))
-        .toList();
+                    head, problem(head), spares.get(head).quarantined)).toList(); }
+
+  private String problem(int head) {
+    String failure = spares.get(head).failure;
+    return failure.isEmpty() ? commitTimes.problem(head).orElse("") : failure;
   }
 
   private MaintainSpareHead.Schema schema() {

@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.controller.Specs.at;
 
@@ -23,6 +24,21 @@ class HeadPublisherTest {
     assertThat(activate(true).actions()).noneMatch(HeadAction.class::isInstance);
     assertThat(reviewAt(3000).actions()).noneMatch(HeadAction.class::isInstance);
     assertThat(reviewAt(3400).actions()).anyMatch(HeadAction.class::isInstance);
+  }
+
+  @Test
+  void slowRenewalsLeaveTimeForPublishing() {
+    resumeWithSchemaChangeAt(0);
+    List<Action> actions = new ArrayList<>();
+    for (long millis = 0;
+        millis < 3000 && actions.stream().noneMatch(HeadAction.PrepareSchema.class::isInstance);
+        millis += 300) {
+      Step step = new Step(millis * Specs.MILLIS);
+      publisher.handle(new HeadEvent.Done(SITE), step);
+      actions.addAll(step.actions());
+    }
+
+    assertThat(actions).anyMatch(HeadAction.PrepareSchema.class::isInstance);
   }
 
   @Test

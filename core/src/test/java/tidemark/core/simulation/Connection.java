@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -45,7 +46,8 @@ final class Connection extends Node {
     if (isAlive()) {
       deadlines.add(world.now() + timeoutMillis);
       watch();
-      requests.send(() -> server.processor.run(() -> execute(statement, then)));
+      Runnable arrival = () -> server.processor.run(() -> execute(statement, then));
+      requests.send(server.syncMillis == 0 ? arrival : () -> world.after(server.syncMillis, arrival));
     }
   }
 

@@ -458,6 +458,11 @@ final class CopyServer extends Server {
             || sabotage == Sabotage.COPIES_SERVE_ANY_LSN);
   }
 
+  /** {@code tidemark_data.current_fence}. */
+  boolean vouchesFor(long epoch) {
+    return isUp() && isBuilt() && epoch == number(Column.FENCE) && fencedSince == starts();
+  }
+
   /** An old disk has an old token, whose head may hold a lease for a few seconds more. */
   private boolean trustsItsFence() {
     return fencedSince == starts()

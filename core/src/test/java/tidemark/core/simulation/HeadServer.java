@@ -31,6 +31,7 @@ final class HeadServer extends Server {
   /** The row of the unlogged table {@code tidemark.serving}, by the world's clock. */
   private record Lease(int starts, long until) {}
 
+  private final Site site;
   private final State installed;
   private final List<State> backups = new ArrayList<>();
   private State state;
@@ -41,6 +42,7 @@ final class HeadServer extends Server {
 
   HeadServer(Cluster cluster, Host host, Site site) {
     super(cluster.world(), host);
+this.site = site;
     List<CopyServer> first =
         IntStream.range(0, site.shards()).mapToObj(shard -> site.copiesOf(shard).get(0)).toList();
     installed =
@@ -205,9 +207,15 @@ final class HeadServer extends Server {
     return lease.filter(it -> it.starts() == starts() && it.until() > world.now()).isPresent();
   }
 
+  /** {@code tidemark.is_vouched_for()}. */
+  private boolean isVouchedFor() {
+    return lease.filter(it -> it.starts() == starts() && it.until() > Long.MIN_VALUE).isPresent()
+        && site.copies.stream().allMatch(copy -> copy.vouchesFor(epoch()));
+  }
+
   /** The copies that would now answer a query through this head. One may need only one shard. */
   List<CopyServer> answeringCopies() {
-    return !holdsLease()
+    return !(holdsLease() || isVouchedFor())
         ? List.of()
         : state.read().stream()
             .filter(copy -> copy.servesHead(consistent().lsn(), epoch()))

@@ -12,6 +12,10 @@ class Server {
   final World world;
   final Host host;
   final Processor processor;
+
+  /** How long each statement waits for the disk. */
+  int syncMillis;
+
   private long upAt;
   private int starts = 1;
 

@@ -1,5 +1,7 @@
 package tidemark.core.simulation;
 
+import tidemark.core.log.TimedLsn;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -56,6 +58,50 @@ class StagedFaultsTest {
         cluster.network().cut(host, gate, 15_000);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void aSiteWithTwoHeadsAnswersWithoutAGateUntilACopyRestarts(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          World world = cluster.world();
+          Site site = cluster.sites().get(0);
+          world.after(5000, () -> cutOffFromGate(cluster, site));
+          for (int millis = 5000; millis < 13_000; millis += 100) {
+            world.after(millis, () -> assertThat(site.isOpen()).isTrue());
+          }
+          world.after(13_000, () -> site.copies.get(3).restart(10));
+          world.after(19_000, () -> assertThat(site.answers()).isEmpty());
+        };
+    Scenario scenario = scenario(2, PLENTY, new Scenario.SiteLayout(2, 2, 2, false));
+
+    assertThat(Simulation.staged(seed, scenario, Sabotage.NONE, faults).failure()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 1", "1, 0, 1", "0, 400, 0", "1, 400, 0"})
+  void aSlowHeadGoesOnPublishingAndGivesWayOnlyToAFasterOne(long seed, int spareMillis, int active) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          World world = cluster.world();
+          Site site = cluster.sites().get(0);
+          HeadServer expected = site.heads.get(active);
+          world.after(4000, () -> site.heads.get(0).syncMillis = 400);
+          world.after(4000, () -> site.heads.get(1).syncMillis = spareMillis);
+          for (int millis = 15_000; millis < 25_000; millis += 500) {
+            world.after(
+                millis,
+                () -> {
+                  assertThat(site.answers()).extracting(Site.Answer::server).containsExactly(expected);
+                  TimedLsn applied = site.copies.get(0).consistent();
+                  world.after(2500, () -> assertThat(expected.consistent().covers(applied)).isTrue());
+                });
+          }
+        };
+    Scenario scenario = scenario(1, PLENTY, new Scenario.SiteLayout(1, 2, 2, false));
+
+    assertThat(Simulation.staged(seed, scenario, Sabotage.NONE, faults).failure()).isEmpty();
   }
 
   /** This shows an open bug, {@code restarted-site-stays-closed-while-capture-is-down}. */

@@ -101,7 +101,7 @@ class LostCopyOrHeadTest {
   /** A snapshot is taken by a transaction's first query, which may come long after its BEGIN. */
   @SideBySide
   @Test
-  void aTransactionIsAnsweredForAsLongAsTheLeaseIsRenewedAndNoLonger() throws SQLException {
+  void aHeadAnswersWhileItsLeaseIsRenewedOrItsCopiesVouchAndNoLonger() throws SQLException {
     try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
         Replication replication = replicate(site, UnaryOperator.identity())) {
       replication.catchUp();
@@ -113,8 +113,19 @@ class LostCopyOrHeadTest {
         reader.execute("ROLLBACK");
         eventually(() -> assertThat(refusal(head, "TABLE items")).isEmpty());
         reader.execute("BEGIN");
+        eventually(() -> assertThat(head.rows("TABLE tidemark_data.witnesses")).hasSize(1));
         replication.run().kill();
-        eventually(() -> assertThat(refusal(head, "TABLE items")).isEqualTo("40001"));
+        String readCommitted = "BEGIN ISOLATION LEVEL READ COMMITTED; TABLE items";
+        eventually(() -> assertThat(refusal(head, readCommitted)).isEqualTo("40001"));
+        head.execute("CREATE ROLE dashboard", "GRANT SELECT ON items TO dashboard");
+        assertThat(refusal(head, "SET ROLE dashboard; TABLE items")).isEmpty();
+
+        // The copy may have an old disk now, although it soon answers a head with a lease again.
+        Site.Server copy = copyReadBy(site.heads().get(isOpen(site.heads().get(0)) ? 0 : 1), site);
+        copy.postgres().restart();
+        String trusted = "SELECT fence > 0 FROM tidemark_data.trusted_fence";
+        eventually(() -> assertThat(copy.database().value(trusted)).isEqualTo("t"));
+        assertThat(refusal(head, "TABLE items")).isEqualTo("40001");
 
         assertThatThrownBy(() -> reader.execute("TABLE items"))
             .hasMessageContaining("this head is not serving");

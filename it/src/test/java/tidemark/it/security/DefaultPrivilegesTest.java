@@ -52,7 +52,7 @@ class DefaultPrivilegesTest {
           "SELECT on tidemark_portions.\\w+ to PUBLIC",
           "SELECT on tidemark.(status|closed_tables|channels|nodes|sites|copies) to pg_monitor",
           "EXECUTE on tidemark.guard_table to PUBLIC",
-          "EXECUTE on tidemark.uptime to \\w+");
+          "EXECUTE on tidemark.(uptime|is_vouched_for) to \\w+");
 
   @SideBySide
   @Test

@@ -189,11 +189,12 @@ public final class CaptureWarnings {
     changed.raise();
   }
 
-  public void keepWriting(ZooKeeperSession zooKeeper) throws Exception {
+  /** Only while the term lasts: the successor would never overwrite a late write. */
+  public void keepWriting(Leadership leadership) throws Exception {
     for (Optional<Messages> written = Optional.empty(); ; changed.await(Long.MAX_VALUE / 2)) {
       Messages now = page.get();
       if (!written.equals(Optional.of(now))) {
-        zooKeeper.write(PATH, now);
+        leadership.write(PATH, now);
         written = Optional.of(now);
         Thread.sleep(200);
       }

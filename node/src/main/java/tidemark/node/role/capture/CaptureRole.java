@@ -99,7 +99,7 @@ public final class CaptureRole {
     FullResyncWatch resyncWatch =
         new FullResyncWatch(config, this::selected, zooKeeper, leadership);
     if (electionId.partitionNumber() == 0) {
-      term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(zooKeeper));
+      term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(leadership));
       resyncWatch.start(term);
     }
     term.spawnWithRetry(

@@ -119,6 +119,12 @@ SELECT CASE WHEN (fenced_at_start = pg_postmaster_start_time() OR pg_postmaster_
               AND fenced_in = tidemark.incarnation() THEN fence END AS fence
 FROM tidemark_data.shard;
 
+-- The fence if it cannot be from an old disk, and otherwise null. See is_vouched_for() on a head.
+CREATE VIEW tidemark_data.current_fence AS
+SELECT CASE WHEN fenced_at_start = pg_postmaster_start_time() AND fenced_in = tidemark.incarnation()
+              AND to_regclass('tidemark.promotion') IS NULL THEN fence END AS fence
+FROM tidemark_data.shard;
+
 -- On a single server: the apply nodes that name its site, each with the session and server start that wrote the row.
 -- They vouch for the server when it restarts without a gate; see ServerReopener.
 CREATE UNLOGGED TABLE tidemark_data.site_node (node text PRIMARY KEY, since timestamptz NOT NULL, pid int NOT NULL,

@@ -161,6 +161,19 @@ class LeaderElectionTest {
   }
 
   @Test
+  void aReplacedLeaderLeavesNoWarning() throws Exception {
+    Node first = start("a", true);
+    Leadership old = first.lead().get();
+    first.term().close();
+    start("b", true).lead().get();
+    CaptureWarnings warnings = new CaptureWarnings();
+    warnings.obstacle("the source does not answer");
+
+    assertThatThrownBy(() -> warnings.keepWriting(old)).isInstanceOf(LeadershipLostException.class);
+    assertThat(CaptureWarnings.read(first.coordinator()).obstacle()).isEmpty();
+  }
+
+  @Test
   void epochsThatFollowAClockGoOnRisingWhenItIsSetBack() throws Exception {
     Leadership leader = start("a", true).lead().get();
 

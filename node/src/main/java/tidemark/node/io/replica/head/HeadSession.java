@@ -439,6 +439,11 @@ public final class HeadSession {
     session.ping();
   }
 
+  /** Changes nothing, but waits for the disk as publishing would. */
+  public void commitNothing() throws SQLException {
+    session.call("SELECT FROM tidemark.consistent FOR UPDATE");
+  }
+
   /** A spare publishes nothing, so it tries again here for the names that a reader had locked. */
   public void releaseNamesOfSpare() throws SQLException {
     if (mayHoldNames && published.isPresent()) {

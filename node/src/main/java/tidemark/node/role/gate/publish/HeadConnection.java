@@ -1,5 +1,6 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.io.replica.head.FenceWitnesses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -260,6 +261,11 @@ public final class HeadConnection {
   }
 
   private void startProbes(Scope scope, DatabaseUri head, long token) {
+    if (site.heads().size() > 1) {
+      scope.spawnWithRetry(
+          new Retry("the witnesses of " + name),
+          inner -> FenceWitnesses.install(inner, head, site.copies(), token));
+    }
     for (int i = 0; i < site.copies().size(); i++) {
       int number = i;
       Copy copy = site.copies().get(number);

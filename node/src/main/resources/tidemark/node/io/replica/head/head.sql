@@ -89,10 +89,34 @@ CREATE UNLOGGED TABLE tidemark.serving (
 CREATE SEQUENCE tidemark.lease;
 CREATE SEQUENCE tidemark.lease_end;
 
+-- At most one row: for each copy of the site in that epoch, a foreign table on its current_fence.
+CREATE TABLE tidemark_data.witnesses (epoch int8 NOT NULL, tables text[] NOT NULL);
+
 CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
   OPTIONS (schema_name 'tidemark_data', table_name 'trusted_fence');
 CREATE VIEW tidemark.fenced AS
 SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM tidemark.consistent) AS fenced;
+
+-- Whether every copy of the site still has this head's epoch. No other head can have answered then, so this one needs
+-- no lease, and hence no gate (see FenceWitnesses). The copies are asked once in a transaction, which proves nothing
+-- for a later snapshot.
+CREATE FUNCTION tidemark.is_vouched_for() RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  witness regclass;
+  vouches boolean;
+BEGIN
+  IF current_setting('transaction_isolation') ^@ 'read ' THEN
+    RETURN false;
+  END IF;
+  FOR witness IN SELECT unnest(tables) FROM tidemark_data.witnesses JOIN tidemark.consistent USING (epoch) LOOP
+    EXECUTE format('SELECT fence = (SELECT epoch FROM tidemark.consistent) FROM %s', witness) INTO vouches;
+    EXIT WHEN vouches IS NOT TRUE;
+  END LOOP;
+  RETURN vouches IS TRUE;
+EXCEPTION WHEN OTHERS THEN
+  RETURN false;
+END $$;
 
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -111,6 +135,14 @@ BEGIN
     WHERE tidemark.holds_here(since, made_in)
       AND (until > moment OR renewed AND until > '-Infinity' AND lease = pg_sequence_last_value('tidemark.lease'))) THEN
     RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.refuse_newer_plan() END;
+  END IF;
+  IF EXISTS (
+    SELECT FROM tidemark.serving
+    WHERE tidemark.holds_here(since, made_in) AND until > '-Infinity'
+      AND pg_sequence_last_value('tidemark.lease_end') > 1 AND lease = pg_sequence_last_value('tidemark.lease')) THEN
+    IF tidemark.is_vouched_for() THEN
+      RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.refuse_newer_plan() END;
+    END IF;
   END IF;
   RAISE 'this head is not serving' USING ERRCODE = '40001',
     DETAIL = 'Another head is the active one, or this one has not yet reached all that was published.',
@@ -313,4 +345,5 @@ GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced, tidemark
 GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.guard_planning, tidemark.scan_in_turn, tidemark.readable,
   tidemark.readable_planning, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction, tidemark.refuse_newer_plan,
   tidemark.matches_lsn, tidemark.matches_lsn_planning, tidemark.consistent_lsn, tidemark.uptime, tidemark.permitted,
-  tidemark.permitted_planning, tidemark.has_trusted_owner, tidemark.disable_async_append TO PUBLIC;
+  tidemark.permitted_planning, tidemark.has_trusted_owner, tidemark.disable_async_append,
+  tidemark.is_vouched_for TO PUBLIC;
