@@ -1,14 +1,15 @@
 package tidemark.core.controller;
 
-import tidemark.core.election.ResponseTime;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidemark.core.election.ResponseTime;
 import tidemark.core.election.ResponseTimer;
+
 /**
  * Finds a spare head that commits far faster than the active one. The spares are timed only while
  * the active head is slow, and a head that was left only until it is quick again.

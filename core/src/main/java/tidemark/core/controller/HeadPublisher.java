@@ -59,6 +59,7 @@ final class HeadPublisher {
   private Optional<HeadAction> underWay = Optional.empty();
 
   private long startedNanos;
+  private long ticketAtStart;
 
   /** A spare that is to take over because it is faster. */
   private OptionalInt successor = OptionalInt.empty();
@@ -71,7 +72,6 @@ final class HeadPublisher {
 
   /** No lease that this or an earlier gate has granted runs from a later time. */
   private long leasedNanos;
-
 
   /** When the last renewal ended. From its start, a slow head would have time for nothing else. */
   private long renewedNanos;
@@ -95,7 +95,7 @@ final class HeadPublisher {
     this.cluster = cluster;
     this.site = site;
     commitTimes = new HeadCommitTimes(site.spec().heads(), nowNanos);
-spares = new SpareHeads(site, commitTimes, nowNanos);
+    spares = new SpareHeads(site, commitTimes, nowNanos);
     leasedNanos = cluster.leadership().leaderAtNanos();
   }
 
@@ -168,8 +168,10 @@ spares = new SpareHeads(site, commitTimes, nowNanos);
       site.closed();
     } else if (answer instanceof HeadEvent.RecordRead recorded) {
       // A new gate starts with the head that readers are on; after a failure, it tries the next.
-      int next = successor.orElse((head.isPresent() ? head.getAsInt() + 1 : recorded.head()) % site.spec().heads());
-successor = OptionalInt.empty();
+      int next =
+          successor.orElse(
+              (head.isPresent() ? head.getAsInt() + 1 : recorded.head()) % site.spec().heads());
+      successor = OptionalInt.empty();
       head = OptionalInt.of(next);
       recordedEpoch = recorded.epoch();
       spares.setActive(next);
@@ -188,6 +190,7 @@ successor = OptionalInt.empty();
     } else if (action instanceof HeadAction.Serve) {
       renewedNanos = step.now();
       site.opened();
+      site.headServedAfter(ticketAtStart);
     } else if (action instanceof HeadAction.Refuse) {
       renewedNanos = step.now();
       site.closed();
@@ -248,12 +251,19 @@ successor = OptionalInt.empty();
   }
 
   private boolean hasOldHeadStopped(Step step) {
-    boolean leaseIsOver = former.isEmpty() && (!afterTimedLease || (step.since(leasedNanos) >= LEASE_OVER_NANOS && site.copies().stream().anyMatch(this::isFenced)));
+    boolean leaseIsOver =
+        former.isEmpty()
+            && (!afterTimedLease
+                || (step.since(leasedNanos) >= LEASE_OVER_NANOS
+                    && site.copies().stream().anyMatch(this::isFenced)));
     return leaseIsOver
         || (former.map(HeadEvent.FormerHead::canBeFenced).orElse(true)
-            && site.copies().stream().allMatch(this::isFenced)); }
+            && site.copies().stream().allMatch(this::isFenced));
+  }
 
- private boolean isFenced(CopyState copy) { return copy.fence() >= site.headEpoch(); }
+  private boolean isFenced(CopyState copy) {
+    return copy.fence() >= site.headEpoch();
+  }
 
   private boolean hasRecovered(RecoveryTarget target, TimedLsn applied) {
     target.applied(applied);
@@ -289,6 +299,8 @@ successor = OptionalInt.empty();
 
   private void start(HeadAction action, Step step) {
     underWay = Optional.of(action);
+    startedNanos = step.now();
+    ticketAtStart = cluster.leadership().lastTicket();
     step.add(action);
   }
 

@@ -35,6 +35,10 @@ final class LeadershipChecks {
     return ++lastTicket;
   }
 
+  long lastTicket() {
+    return lastTicket;
+  }
+
   /** Whether no later term had begun when the ticket was taken. */
   boolean isConfirmed(long ticket) {
     return leadership.answered >= ticket || captures.answered >= ticket;

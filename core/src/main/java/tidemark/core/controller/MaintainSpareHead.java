@@ -10,7 +10,8 @@ import java.util.Optional;
  * @param schema empty for the active head, whose schema is changed by {@link HeadAction}s
  * @param commits whether to make a synchronous commit, so that its time is known
  */
-public record MaintainSpareHead(String site, int head, long activeEpoch, Optional<Schema> schema, boolean commits)
+public record MaintainSpareHead(
+    String site, int head, long activeEpoch, Optional<Schema> schema, boolean commits)
     implements Action {
   /**
    * Give the head the tables of the {@code target} catalog, unless it has a later one. It keeps

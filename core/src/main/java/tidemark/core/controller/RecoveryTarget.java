@@ -45,7 +45,7 @@ final class RecoveryTarget {
 
   /** {@code bound} is the site's {@link SiteState#publishedAtMost} as of now. */
   void review(Lsn bound) {
-    publishedAtMost = publishedAtMost.min(bound);
+    publishedAtMost = publishedAtMost.min(bound).min(site.publishedAtMostAt(ticket));
     if (isLeadershipConfirmed()) {
       lowerTo(publishedAtMost);
     }

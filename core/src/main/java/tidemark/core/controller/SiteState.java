@@ -105,6 +105,11 @@ final class SiteState {
 
   private boolean open;
 
+  /** See {@link #headServedAfter}. */
+  private long servedTicket;
+
+  private Lsn proposedWhenServed = Lsn.MAX;
+
   /** Empty until a head has said. */
   private Optional<List<QuarantinedRelation>> quarantinedOnHead = Optional.empty();
 
@@ -255,6 +260,20 @@ final class SiteState {
   /** The same, computed once by {@link #review} for all copies that are reviewed in that step. */
   Lsn publishedAtMostAsReviewed() {
     return publishedAtMostAsReviewed;
+  }
+
+  /**
+   * The head has taken this gate's lease after the ticket was taken. Until then no apply node can
+   * have reopened it, and published more than this gate knows of.
+   */
+  void headServedAfter(long ticket) {
+    servedTicket = ticket;
+    proposedWhenServed = highestProposed;
+  }
+
+  /** A bound on what had been published when the ticket was taken, or {@link Lsn#MAX}. */
+  Lsn publishedAtMostAt(long ticket) {
+    return servedTicket >= ticket ? proposedWhenServed : Lsn.MAX;
   }
 
   void review(Step step) {

@@ -52,7 +52,7 @@ final class SpareHeads {
   private long wantedNanos;
 
   SpareHeads(SiteState site, HeadCommitTimes commitTimes, long nowNanos) {
-this.commitTimes = commitTimes;
+    this.commitTimes = commitTimes;
     this.site = site;
     wanted = site.catalogs().at(Lsn.ZERO);
     wantedNanos = nowNanos;
@@ -100,14 +100,16 @@ this.commitTimes = commitTimes;
     } else if (event instanceof SpareHeadEvent.Failed failed) {
       spare.connected = false;
       spare.failure = failed.reason();
-commitTimes.sessionFailed(event.head());
+      commitTimes.sessionFailed(event.head());
     } else if (event instanceof SpareHeadEvent.Maintained done) {
       Optional<MaintainSpareHead.Schema> asked = spare.underWay.orElseThrow().schema();
       if (asked.isPresent() && done.hasTarget()) {
         spare.has = spare.has.max(asked.get().target().since());
       }
       spare.quarantined = asked.isPresent() ? done.quarantined() : List.of();
-if (spare.underWay.get().commits()) { commitTimes.committed(event.head(), step.since(spare.startedNanos)); }
+      if (spare.underWay.get().commits()) {
+        commitTimes.committed(event.head(), step.since(spare.startedNanos));
+      }
     }
     spare.underWay = Optional.empty();
     advance(step);
@@ -118,14 +120,15 @@ if (spare.underWay.get().commits()) { commitTimes.committed(event.head(), step.s
       Spare spare = spares.get(head);
       if (spare.connected && spare.underWay.isEmpty() && step.since(spare.dueNanos) >= 0) {
         spare.startedNanos = step.now();
-spare.dueNanos = step.now() + MAINTAIN_NANOS;
+        spare.dueNanos = step.now() + MAINTAIN_NANOS;
         spare.underWay =
             Optional.of(
                 new MaintainSpareHead(
                     site.name(),
                     head,
                     site.headEpoch(),
-                    head == active ? Optional.empty() : Optional.of(schema()), commitTimes.isToBeTimed(head, active)));
+                    head == active ? Optional.empty() : Optional.of(schema()),
+                    commitTimes.isToBeTimed(head, active)));
         step.add(spare.underWay.get());
       }
     }
@@ -136,8 +139,9 @@ spare.dueNanos = step.now() + MAINTAIN_NANOS;
         .filter(head -> head != active || !spares.get(head).failure.isEmpty())
         .mapToObj(
             head ->
-                new ClusterSnapshot.SpareHead(
-                    head, problem(head), spares.get(head).quarantined)).toList(); }
+                new ClusterSnapshot.SpareHead(head, problem(head), spares.get(head).quarantined))
+        .toList();
+  }
 
   private String problem(int head) {
     String failure = spares.get(head).failure;

@@ -1,6 +1,7 @@
 package tidemark.core.election;
 
 import java.time.Duration;
+
 /**
  * How long a server has lately taken to answer.
  *

@@ -2,6 +2,7 @@ package tidemark.core.election;
 
 import java.util.Arrays;
 import java.util.Optional;
+
 /** Keeps the times of a server's last few answers. */
 public final class ResponseTimer {
   private static final int ANSWERS = 7;

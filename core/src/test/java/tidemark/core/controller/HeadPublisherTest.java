@@ -1,9 +1,9 @@
 package tidemark.core.controller;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.controller.Specs.at;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,11 @@
 package tidemark.core.simulation;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A session with a server. Statements run in order. One that the client has given up on may still
@@ -47,7 +47,8 @@ final class Connection extends Node {
       deadlines.add(world.now() + timeoutMillis);
       watch();
       Runnable arrival = () -> server.processor.run(() -> execute(statement, then));
-      requests.send(server.syncMillis == 0 ? arrival : () -> world.after(server.syncMillis, arrival));
+      requests.send(
+          server.syncMillis == 0 ? arrival : () -> world.after(server.syncMillis, arrival));
     }
   }
 

@@ -42,7 +42,7 @@ final class HeadServer extends Server {
 
   HeadServer(Cluster cluster, Host host, Site site) {
     super(cluster.world(), host);
-this.site = site;
+    this.site = site;
     List<CopyServer> first =
         IntStream.range(0, site.shards()).mapToObj(shard -> site.copiesOf(shard).get(0)).toList();
     installed =

@@ -1,7 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.log.TimedLsn;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.capture.Capture;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.RoutingPlan;
 
 /** Orders of faults that one seed in thousands finds, and that any change would take from it. */
@@ -81,7 +81,8 @@ class StagedFaultsTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0, 1", "1, 0, 1", "0, 400, 0", "1, 400, 0"})
-  void aSlowHeadGoesOnPublishingAndGivesWayOnlyToAFasterOne(long seed, int spareMillis, int active) {
+  void aSlowHeadGoesOnPublishingAndGivesWayOnlyToAFasterOne(
+      long seed, int spareMillis, int active) {
     Consumer<Cluster> faults =
         cluster -> {
           World world = cluster.world();
@@ -93,9 +94,12 @@ class StagedFaultsTest {
             world.after(
                 millis,
                 () -> {
-                  assertThat(site.answers()).extracting(Site.Answer::server).containsExactly(expected);
+                  assertThat(site.answers())
+                      .extracting(Site.Answer::server)
+                      .containsExactly(expected);
                   TimedLsn applied = site.copies.get(0).consistent();
-                  world.after(2500, () -> assertThat(expected.consistent().covers(applied)).isTrue());
+                  world.after(
+                      2500, () -> assertThat(expected.consistent().covers(applied)).isTrue());
                 });
           }
         };

@@ -121,7 +121,11 @@ class LostCopyOrHeadTest {
         assertThat(refusal(head, "SET ROLE dashboard; TABLE items")).isEmpty();
 
         // The copy may have an old disk now, although it soon answers a head with a lease again.
-        Site.Server copy = copyReadBy(site.heads().get(isOpen(site.heads().get(0)) ? 0 : 1), site);
+        Site.Server copy =
+            site.servers().stream()
+                .filter(it -> !site.heads().contains(it))
+                .findAny()
+                .orElseThrow();
         copy.postgres().restart();
         String trusted = "SELECT fence > 0 FROM tidemark_data.trusted_fence";
         eventually(() -> assertThat(copy.database().value(trusted)).isEqualTo("t"));

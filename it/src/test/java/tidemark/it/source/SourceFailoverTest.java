@@ -17,6 +17,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 import tidemark.it.fixture.Transfers;
 import tidemark.lab.StartsEarly;
+import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
 
@@ -63,6 +64,31 @@ class SourceFailoverTest {
         replication.assertStoppedBecause("does not descend", "former primary");
         pair.port.set(pair.standby.port());
         replication.assertSameAfter("UPDATE accounts SET pad = '' WHERE id = 1");
+      }
+    }
+  }
+
+  /** Without the watch on all hosts, each new connection would wait an hour for the first. */
+  @SideBySide
+  @Test
+  void aSilentPrimaryIsLeftAsSoonAsItsStandbyIsPromoted() {
+    try (PrimaryAndStandby pair = new PrimaryAndStandby(Version.NEWEST, TABLE, "standby");
+        CuttableProxy way = new CuttableProxy(pair.primary::port)) {
+      String uri =
+          "postgresql://postgres@127.0.0.1:%d,127.0.0.1:%d/%s?connect_timeout=3600"
+              .formatted(way.port(), pair.standby.port(), Sources.NAME);
+      try (Pairing.Running running =
+          Pairing.NEW_TO_OLD.start(pair.address(), usual -> usual.set("source", uri))) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        pair.awaitSlotOnStandby();
+
+        way.set(CuttableProxy.Cut.EVERYONE);
+        pair.primary.kill();
+        pair.promote();
+
+        replication.assertSameAfter("INSERT INTO t VALUES (2)");
+        assertThat(replication.run().log()).contains(way.port() + " is silent");
       }
     }
   }

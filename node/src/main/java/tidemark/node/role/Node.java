@@ -14,6 +14,7 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.PrimaryWatch;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
@@ -97,6 +98,10 @@ public final class Node {
       Scope roles)
       throws Exception {
     PeerAddressCheck.refuseOtherReplicators(config, self);
+    if (self.roles().contains(NodeConfig.Role.CAPTURE)
+        || self.roles().contains(NodeConfig.Role.GATE)) {
+      PrimaryWatch.start(roles, config.source());
+    }
     Optional<BooleanSupplier> inQuorum =
         self.roles().contains(NodeConfig.Role.COORDINATION)
             ? Optional.of(EmbeddedZooKeeper.start(servers, config, self))

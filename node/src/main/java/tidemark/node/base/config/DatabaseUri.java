@@ -2,6 +2,7 @@ package tidemark.node.base.config;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,18 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
 
   public boolean hasSeveralHosts() {
     return keywords.get("host").contains(",");
+  }
+
+  /** The same database on each of the hosts. */
+  public List<DatabaseUri> eachHost() {
+    List<DatabaseUri> each = new ArrayList<>();
+    for (int i = 0; i < hosts().size(); i++) {
+      Map<String, String> one = keywordsWithPassword();
+      one.put("host", hosts().get(i));
+      one.put("port", port(i));
+      each.add(new DatabaseUri(Map.copyOf(one)));
+    }
+    return each;
   }
 
   /** The address and the database's name, as the file spells them. */

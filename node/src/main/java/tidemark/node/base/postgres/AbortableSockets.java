@@ -6,11 +6,16 @@ import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketOption;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import javax.net.SocketFactory;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Scope;
 
 /**
  * Sockets that can be closed while a write to a frozen server is blocked. With TLS, {@code close}
@@ -20,6 +25,27 @@ import javax.net.SocketFactory;
 public class AbortableSockets extends SocketFactory {
   /** The seconds before and between keepalives, and their number: a silent peer is lost in 30 s. */
   private static final int KEEPALIVE = 5;
+
+  /** Where each socket leads, with the host as the URI spells it. Guarded by itself. */
+  private static final Map<Socket, InetSocketAddress> TARGETS = new WeakHashMap<>();
+
+  /** Ends this process's connections to a server, also those that are still being made. */
+  static void abortAllTo(DatabaseUri server) {
+    InetSocketAddress address =
+        new InetSocketAddress(
+            server.keywords().get("host"), Integer.parseInt(server.keywords().get("port")));
+    try (Scope closing = new Scope()) {
+      synchronized (TARGETS) {
+        TARGETS.forEach(
+            (socket, target) -> {
+              if (target.getHostString().equals(address.getHostString())
+                  && target.getPort() == address.getPort()) {
+                closing.own(socket);
+              }
+            });
+      }
+    }
+  }
 
   /**
    * Reports a linger time of zero to TLS without setting it, which would reset every connection.
@@ -40,6 +66,9 @@ public class AbortableSockets extends SocketFactory {
         if (supportedOptions().contains(option)) {
           setOption(option, KEEPALIVE);
         }
+      }
+      synchronized (TARGETS) {
+        TARGETS.put(this, (InetSocketAddress) address);
       }
       super.connect(address, timeout);
     }

@@ -74,7 +74,12 @@ record DriverSettings(String url, Properties properties) {
       properties.put("socketFactoryArg", socket.get().toString());
       properties.put("sslmode", "disable"); // A server never offers TLS there.
     }
-    String address = socket.isPresent() ? "localhost" : uri.address();
+    Optional<String> ordered = PrimaryWatch.orderedAddress(uri);
+    if (ordered.isPresent()) {
+      properties.put(
+          "hostRecheckSeconds", "-1"); // The driver would skip a standby that was just promoted.
+    }
+    String address = socket.isPresent() ? "localhost" : ordered.orElse(uri.address());
     return new DriverSettings(
         "jdbc:postgresql://" + address + "/" + URLEncoder.encode(uri.database(), UTF_8),
         properties);

@@ -129,7 +129,8 @@ public final class SlotProblems {
     return new ProblemException(
         "the WAL of replication slot %s is gone from the source".formatted(slot.name()),
         "The slot was dropped or invalidated (see max_slot_wal_keep_size), or this server is a"
-            + " backup or a standby that did not have the slot. Changes may have been missed since.",
+            + " backup or a standby that did not have the slot. Changes may have been missed since."
+            + " Patroni drops it unless its configuration has ignore_slots: [{type: logical, plugin: pgoutput}].",
         RESYNC);
   }
 

@@ -1,13 +1,14 @@
 package tidemark.node.io.replica.head;
 
-import tidemark.node.base.postgres.Database;
 import java.sql.SQLException;
-import tidemark.node.base.config.Copy;
-import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.task.Scope;
-import tidemark.node.base.postgres.Session;
 import java.util.ArrayList;
 import java.util.List;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+
 /**
  * Gives a head a way to ask every copy for its fence, which it does for readers while no gate
  * renews its lease. See {@code is_vouched_for()} in {@code head.sql}.
@@ -33,7 +34,8 @@ public final class FenceWitnesses {
     for (Copy copy : copies) {
       String name = "tidemark_witness_" + tables.size();
       String marker =
-          SchemaMarker.ready(session.text("SELECT replicator FROM tidemark_data.head"), copy.place());
+          SchemaMarker.ready(
+              session.text("SELECT replicator FROM tidemark_data.head"), copy.place());
       if (!session.hasRelation("tidemark_data." + name)) {
         session.execute(ForeignServer.create(name, marker, true) + CREATE.formatted(name));
       }

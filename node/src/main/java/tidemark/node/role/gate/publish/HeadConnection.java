@@ -1,6 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import tidemark.node.io.replica.head.FenceWitnesses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -26,6 +25,7 @@ import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.PromotedException;
+import tidemark.node.io.replica.head.FenceWitnesses;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.io.replica.head.ProbeSession;

@@ -50,7 +50,11 @@ final class SpareHeadConnection {
         session.standBy(action.activeEpoch());
         toldEpoch = action.activeEpoch();
       }
-      if (action.commits()) { session.commitNothing(); } else { session.ping(); }
+      if (action.commits()) {
+        session.commitNothing();
+      } else {
+        session.ping();
+      }
       upkeep.runIfDue();
       boolean hasTarget = action.schema().isPresent() && follow(action.schema().get(), session);
       controller.post(new SpareHeadEvent.Maintained(site, head, hasTarget, session.quarantined()));

@@ -5,6 +5,11 @@ SELECT 'the source would retain WAL for Tidemark without limit',
     || ' On a hosted service, set that parameter in the console.'
 WHERE current_setting('max_slot_wal_keep_size') = '-1'
 UNION ALL
+SELECT 'the source is run by Patroni, which drops replication slots that it does not know',
+  'Without its slot, Tidemark has to copy all tables again. Patroni''s settings cannot be seen from here.',
+  'Make sure that "patronictl edit-config" has this line: ignore_slots: [{type: logical, plugin: pgoutput}]'
+WHERE EXISTS (SELECT FROM pg_stat_activity WHERE application_name ^@ 'Patroni')
+UNION ALL
 SELECT message,
   format(
     'The tables are: %s%s.', array_to_string(names[:5], ', '),
