@@ -42,7 +42,7 @@ class PhysicalDecodingTest {
       "SELECT pid FROM pg_stat_replication WHERE application_name ^@ 'tidemark physical'";
 
   /** A row with a value that only the walsender can print. */
-  private static final String DOUBT = "INSERT INTO notes (body, query) VALUES ('%s', 'a & b')";
+  private static final String DOUBT = "INSERT INTO notes (body, seen) VALUES ('%s', '10:20:')";
 
   @SideBySide
   @Test
@@ -53,7 +53,7 @@ class PhysicalDecodingTest {
                 createSource(
                     server,
                     Transfers.SCHEMA
-                        + "; CREATE TABLE notes (id serial PRIMARY KEY, body text, query tsquery)"))) {
+                        + "; CREATE TABLE notes (id serial PRIMARY KEY, body text, seen pg_snapshot)"))) {
       Database source = replication.source();
       try (Transfers load = new Transfers(replication)) {
         awaitPhysical(replication, load);
@@ -75,7 +75,7 @@ class PhysicalDecodingTest {
                   assertThat(decoding(replication).path("fallbacks").asLong())
                       .isGreaterThan(fallbacks));
           assertThat(decoding(replication).path("last_fallback").asText())
-              .contains("public.notes", "tsquery");
+              .contains("public.notes", "pg_snapshot");
           awaitPhysical(replication, load);
 
           replication.run().kill();
