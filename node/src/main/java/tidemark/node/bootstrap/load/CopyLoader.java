@@ -1,16 +1,19 @@
 package tidemark.node.bootstrap.load;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.postgresql.copy.PGCopyOutputStream;
@@ -22,7 +25,6 @@ import tidemark.core.schema.UserType;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.definitions.DefinitionReading;
@@ -108,6 +110,7 @@ public final class CopyLoader {
   private volatile ReducedCatalog created = ReducedCatalog.of(Catalog.EMPTY);
   private volatile Set<Integer> reduced = Set.of();
   private volatile boolean mayHaveTypes;
+  private volatile int connections = 1;
   private volatile Runnable afterCommit = () -> {};
 
   public CopyLoader(Scope scope, Copy copy, int attempt) {
@@ -115,6 +118,11 @@ public final class CopyLoader {
     this.copy = copy;
     this.attempt = attempt;
     mayHaveTypes = attempt > 1;
+  }
+
+  /** How many connections may create tables at once. */
+  void createWith(int connections) {
+    this.connections = connections;
   }
 
   /** The listener hears of each transaction that the copy has finished, other than a load. */
@@ -135,7 +143,8 @@ public final class CopyLoader {
   public void create(ReducedCatalog catalog, Lsn since, List<Table> kept) throws SQLException {
     Scope evicting = evictReaders();
     try (evicting) {
-      created = new StorageBuilder(this, copy, since).build(catalog, kept, mayHaveTypes);
+      created =
+          new StorageBuilder(this, copy, since, connections).build(catalog, kept, mayHaveTypes);
     }
     mayHaveTypes = true;
     reduced = created.reductions().keySet();
@@ -257,10 +266,15 @@ public final class CopyLoader {
     Catalog catalog = created.held();
     Map<Table, Double> bytes = new HashMap<>();
     double all = 1;
+    String[] storage =
+        catalog.tables().stream().map(t -> new TableLayout(t).current()).toArray(String[]::new);
+    Iterator<String> sizes =
+        fenced(
+                session ->
+                    session.texts("SELECT pg_relation_size(unnest(?::text[]))", (Object) storage))
+            .iterator();
     for (Table table : catalog.tables()) {
-      String size =
-          "SELECT pg_relation_size(%s)".formatted(Sql.literal(new TableLayout(table).current()));
-      bytes.put(table, Double.valueOf(texts(size).get(0)));
+      bytes.put(table, Double.valueOf(sizes.next()));
       all += bytes.get(table) * (1 + table.indexes().size());
     }
     List<Task> tasks = new ArrayList<>();
@@ -319,6 +333,44 @@ public final class CopyLoader {
     for (String script : scripts) {
       execute(script);
     }
+  }
+
+  /**
+   * Runs each script in its own transaction, several at once, and returns the keys of those that
+   * have committed. After a failure it starts no more, and does not report it: the scripts may only
+   * have got in each other's way.
+   */
+  <K> Set<K> tryInParallel(Map<K, String> scripts, int connections) throws SQLException {
+    Set<K> committed = ConcurrentHashMap.newKeySet();
+    AtomicBoolean failed = new AtomicBoolean();
+    List<Task> tasks = new ArrayList<>();
+    scripts.forEach(
+        (key, script) ->
+            tasks.add(
+                () -> {
+                  try {
+                    if (!failed.get()) {
+                      execute(script);
+                      committed.add(key);
+                    }
+                  } catch (SQLException e) {
+                    if (!Database.isRejection(e) && !Database.isLockWait(e)) {
+                      throw e;
+                    }
+                    failed.set(true);
+                  }
+                }));
+    try {
+      scope.runAll("create", connections, tasks);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("creating the tables was interrupted", "08006", e);
+    } catch (Exception e) {
+      Throwables.throwIfInstanceOf(e, SQLException.class);
+      Throwables.throwIfUnchecked(e);
+      throw new SQLException(e.getMessage(), "08006", e);
+    }
+    return committed;
   }
 
   public void execute(String script) throws SQLException {

@@ -84,6 +84,7 @@ public final class InitialSync {
               .toList();
       for (Map.Entry<Shard, CopyLoader> shard : loaders.entrySet()) {
         shard.getValue().afterEachCommit(snapshot::progressed);
+        shard.getValue().createWith(connections);
         create(shard.getKey(), shard.getValue(), tables, since);
       }
       load(scope, tables, meter, connections);

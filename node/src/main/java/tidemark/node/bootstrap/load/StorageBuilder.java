@@ -35,13 +35,18 @@ import tidemark.node.io.replica.view.StoragePolicy;
  * ReducedCatalog}).
  */
 final class StorageBuilder {
+  /** Opening a connection takes about as long as creating so many tables. */
+  private static final int SCRIPTS_FOR_EACH_CONNECTION = 10;
+
   private final CopyLoader loader;
   private final boolean behindHead;
   private final String place;
   private final Lsn since;
+  private final int connections;
   private ReducedCatalog catalog = ReducedCatalog.of(Catalog.EMPTY);
 
-  StorageBuilder(CopyLoader loader, Copy copy, Lsn since) {
+  StorageBuilder(CopyLoader loader, Copy copy, Lsn since, int connections) {
+    this.connections = connections;
     this.loader = loader;
     behindHead = copy.behindHead();
     place = copy.place();
@@ -154,9 +159,13 @@ final class StorageBuilder {
 
   /** Returns false if the catalog had to be reduced. */
   private boolean createEach(Map<Integer, String> scriptsByRelation) throws SQLException {
+    int worthwhile = Math.min(connections, scriptsByRelation.size() / SCRIPTS_FOR_EACH_CONNECTION);
+    Set<Integer> made =
+        worthwhile > 1 ? loader.tryInParallel(scriptsByRelation, worthwhile) : Set.of();
     boolean all = true;
     for (Map.Entry<Integer, String> each : scriptsByRelation.entrySet()) {
-      Optional<String> error = attempt(each.getValue());
+      Optional<String> error =
+          made.contains(each.getKey()) ? Optional.empty() : attempt(each.getValue());
       if (error.isPresent()) {
         catalog = catalog.reducing(List.of(each.getKey()), error.get());
         all = false;

@@ -19,6 +19,9 @@ import tidemark.node.io.replica.layout.TableLayout;
  * or back.
  */
 final class DerivedObjects {
+  /** All channels wait meanwhile. Indexing so much takes a few milliseconds. */
+  private static final long INDEXED_AT_ONCE_BYTES = 1 << 20;
+
   private final Set<Integer> lackingRoutines = new HashSet<>();
   private final Set<Integer> lackingIndexes = new HashSet<>();
 
@@ -49,7 +52,7 @@ final class DerivedObjects {
         routines.add(new TableLayout(table).routines().create());
       }
       if (lackingIndexes.contains(table.id())
-          && StorageMigration.isSmall(session, new TableLayout(table))) {
+          && StorageMigration.isWithin(session, new TableLayout(table), INDEXED_AT_ONCE_BYTES)) {
         new SecondaryIndexes(session, table).createMissing();
       }
     }

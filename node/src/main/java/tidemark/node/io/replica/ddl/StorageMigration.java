@@ -27,9 +27,7 @@ import tidemark.node.io.replica.write.WriteSql;
 
 /** Takes a copy's storage and views from one catalog to the next, or back. */
 final class StorageMigration {
-  /**
-   * Up to this size, emptying a table or indexing it is done on the spot, while all channels wait.
-   */
+  /** Up to this size, a table is emptied on the spot, while all channels wait. */
   private static final long SMALL_BYTES = 8 << 20;
 
   private final Session session;
@@ -62,7 +60,9 @@ final class StorageMigration {
     for (int id : outcome.emptied()) {
       // Deleting is slower than new storage, but is in no reader's way.
       TableLayout layout = new TableLayout(after.table(id).orElseThrow());
-      if (!changed.contains(id) && !after.closed().containsKey(id) && isSmall(session, layout)) {
+      if (!changed.contains(id)
+          && !after.closed().containsKey(id)
+          && isWithin(session, layout, SMALL_BYTES)) {
         steps.add(
             new WriteSql(layout, layout.parkedColumns(session)).deleteAll(retired.since()), "");
         renewed.remove(id);
@@ -269,8 +269,8 @@ final class StorageMigration {
         .toList();
   }
 
-  static boolean isSmall(Session session, TableLayout layout) throws SQLException {
+  static boolean isWithin(Session session, TableLayout layout, long bytes) throws SQLException {
     return session.queryBoolean(
-        "SELECT pg_table_size(to_regclass(?)) <= ?", layout.current(), SMALL_BYTES);
+        "SELECT pg_table_size(to_regclass(?)) <= ?", layout.current(), bytes);
   }
 }

@@ -169,11 +169,12 @@ public final class SecondaryIndexes {
     return missing;
   }
 
+  /** {@code IS TRUE} keeps the planner from starting with the indexes of all tables. */
   private List<Built> built(String storage) throws SQLException {
     return session.list(
         "SELECT relname, substring(pg_get_indexdef(oid) FROM '(?s)^.*? USING (.*)$'), indisvalid"
             + " FROM pg_index JOIN pg_class ON oid = indexrelid"
-            + " WHERE indrelid = to_regclass(?) AND relname ~ '^index_'",
+            + " WHERE indrelid = to_regclass(?) AND (relname ~ '^index_') IS TRUE",
         row -> new Built(row.getString(1), row.getString(2), row.getBoolean(3)),
         storage);
   }

@@ -38,8 +38,9 @@ public final class SourceObjects {
   private static final Logger LOG = LoggerFactory.getLogger(SourceObjects.class);
   private static final RateLimitedLog BUSY = new RateLimitedLog(LOG);
 
+  /** With a join, the planner would scan all of {@code pg_proc}. */
   private static final String TRIGGERS_OF =
-      "FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = to_regnamespace('%s')";
+      "FROM pg_event_trigger WHERE (SELECT pronamespace FROM pg_proc WHERE oid = evtfoid) = to_regnamespace('%s')";
 
   /**
    * Slots belong to the server. A database that was restored from a dump has an installation whose
