@@ -41,10 +41,8 @@ public final class HandoverPolicy {
    * The physical decoder tries again when the walsender has delivered up to {@code notBefore}, and
    * the pause has passed after that. Otherwise it could take over before the same doubt again and
    * again, and the walsender would never get past it.
-   *
-   * @param earlierLayouts may save it a scan of the WAL
    */
-  public record NextTry(Duration pause, Lsn notBefore, Optional<LayoutDigest> earlierLayouts) {}
+  public record NextTry(Duration pause, Lsn notBefore) {}
 
   private final Duration longestPause;
   private State state = State.PREPARING;
@@ -53,7 +51,6 @@ public final class HandoverPolicy {
   private String mismatch = "";
   private Lsn tookOverAt = Lsn.ZERO;
   private Lsn gaveUpAt = Lsn.ZERO;
-  private Optional<LayoutDigest> layouts = Optional.empty();
   private long fallbacks;
   private long auditedTransactions;
   private long pauseNanos;
@@ -69,17 +66,14 @@ public final class HandoverPolicy {
 
   /** A walsender has been started. Returns when the physical decoder may try, if at all. */
   public Optional<NextTry> walsenderStarted(long nowNanos) {
-    // A digest serves one try, which may fail at a schema change that the digest cannot show.
-    Optional<LayoutDigest> earlier = layouts;
-    layouts = Optional.empty();
     if (state == State.TURNED_OFF) {
       return Optional.empty();
     } else if (state == State.BACKING_OFF) {
       long pause = Math.max(0, pauseNanos - (nowNanos - sinceNanos));
-      return Optional.of(new NextTry(Duration.ofNanos(pause), gaveUpAt, earlier));
+      return Optional.of(new NextTry(Duration.ofNanos(pause), gaveUpAt));
     }
     state = State.PREPARING;
-    return Optional.of(new NextTry(Duration.ZERO, gaveUpAt, earlier));
+    return Optional.of(new NextTry(Duration.ZERO, gaveUpAt));
   }
 
   /**
@@ -126,11 +120,6 @@ public final class HandoverPolicy {
     obstacle = reason;
     gaveUpAt = readUpTo.max(gaveUpAt);
     sinceNanos = nowNanos;
-  }
-
-  /** Records what the layouts were at an LSN that has been delivered. */
-  public void remember(LayoutDigest digest) {
-    layouts = Optional.of(digest);
   }
 
   public void audited(int transactions) {

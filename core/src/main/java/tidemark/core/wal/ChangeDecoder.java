@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.wal.Change.Row.Kind;
-import tidemark.core.wal.tuple.RelationFile;
+import tidemark.core.wal.catalog.Layouts;
 import tidemark.core.wal.tuple.TableLayout;
 import tidemark.core.wal.tuple.ToastValues;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -15,38 +15,9 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
 /** Turns heap records and logical messages into changes of their transactions. */
 final class ChangeDecoder {
-  /** The records that write rows, with the place and the meaning of their flags. */
-  private enum RowRecord {
-    INSERT(2, 0x3F, 0x08),
-    MULTI_INSERT(0, 0x2B, 0x08),
-    UPDATE(7, 0x1F, 0x10),
-    DELETE(7, 0x1F, 0x06);
-
-    final int flagsOffset;
-    final int knownFlags;
-
-    /** One of these is set if the record has the tuple that logical decoding needs. */
-    final int tupleFlags;
-
-    RowRecord(int flagsOffset, int knownFlags, int tupleFlags) {
-      this.flagsOffset = flagsOffset;
-      this.knownFlags = knownFlags;
-      this.tupleFlags = tupleFlags;
-    }
-  }
-
-  // Operations of the heap resource manager.
-  private static final int HEAP_INSERT = 0x00;
-  private static final int HEAP_DELETE = 0x10;
-  private static final int HEAP_UPDATE = 0x20;
+  // The operations of the heap resource manager that matter beside a RowRecord.
   private static final int HEAP_TRUNCATE = 0x30;
-  private static final int HEAP_HOT_UPDATE = 0x40;
   private static final int HEAP_CONFIRM = 0x50;
-
-  // Operations of the second heap resource manager.
-  private static final int HEAP2_REWRITE = 0x00;
-  private static final int HEAP2_MULTI_INSERT = 0x50;
-  private static final int HEAP2_NEW_COMMAND_ID = 0x70;
 
   private static final int INSERT_LAST_IN_MULTI = 0x02;
   private static final int INSERT_SPECULATIVE = 0x04;
@@ -65,40 +36,35 @@ final class ChangeDecoder {
   private static final int TUPLE_HEADER_BYTES = 5;
 
   private final OpenTransactions transactions;
-
+  private final CatalogFollower catalogs;
+  private final int database;
   private final int largestRowBytes;
 
-  ChangeDecoder(OpenTransactions transactions, int largestRowBytes) {
+  ChangeDecoder(OpenTransactions transactions, CatalogFollower catalogs, int largestRowBytes) {
     this.transactions = transactions;
+    this.catalogs = catalogs;
     this.largestRowBytes = largestRowBytes;
+    database = catalogs.server().database();
   }
 
-  void heap(WalRecord record, LayoutIndex layouts) {
-    switch (record.operation()) {
-      case HEAP_INSERT -> rows(RowRecord.INSERT, record, layouts);
-      case HEAP_UPDATE, HEAP_HOT_UPDATE -> rows(RowRecord.UPDATE, record, layouts);
-      case HEAP_DELETE -> rows(RowRecord.DELETE, record, layouts);
-      case HEAP_CONFIRM -> confirm(record, layouts);
-      case HEAP_TRUNCATE -> truncate(record, layouts);
-      default -> {} // Row locks, and statistics that are updated in place.
+  /** Takes the records of both heap resource managers. The rest of them lock, prune or freeze. */
+  void heap(WalRecord record) {
+    RowRecord kind = RowRecord.of(record);
+    if (kind != null) {
+      rows(kind, record);
+    } else if (record.isCommandIdIn(database)) {
+      transactions.findOrBegin(record.xid()).wroteCatalog();
+    } else if (record.resourceManager() == WalRecord.HEAP) {
+      switch (record.operation()) {
+        case HEAP_CONFIRM -> confirm(record);
+        case HEAP_TRUNCATE -> truncate(record);
+        default -> {}
+      }
     }
   }
 
-  /** Returns whether the record belongs to the rewrite of one of the database's catalogs. */
-  boolean heap2(WalRecord record, LayoutIndex layouts) {
-    int operation = record.operation();
-    if (operation == HEAP2_MULTI_INSERT) {
-      rows(RowRecord.MULTI_INSERT, record, layouts);
-    } else if (operation == HEAP2_NEW_COMMAND_ID && record.mainInt32(20) == layouts.database()) {
-      // PostgreSQL logs one for each transactional write to a catalog.
-      RelationFile file = new RelationFile(record.mainInt32(16), record.mainInt32(24));
-      transactions.findOrBegin(record.xid()).wroteCatalog(layouts.catalog(file));
-    }
-    return operation == HEAP2_REWRITE && record.mainInt32(4) == layouts.database();
-  }
-
-  private void rows(RowRecord kind, WalRecord record, LayoutIndex layouts) {
-    if (record.database() != layouts.database()) {
+  private void rows(RowRecord kind, WalRecord record) {
+    if (record.database() != database) {
       return;
     }
     OpenTransaction transaction = transactions.findOrBegin(record.xid());
@@ -106,16 +72,11 @@ final class ChangeDecoder {
       return;
     }
     try {
-      RelationFile file = record.file();
-      TableLayout table = layouts.table(file);
-      int flags = record.mainUint8(kind.flagsOffset);
-      if (table != null) {
-        transaction.writes().addTable(table.oid());
-        tableRows(kind, flags, record, table, transaction);
-      } else if (layouts.isToast(file)) {
-        toastRows(kind, flags, record, transaction);
-      } else if ((flags & kind.tupleFlags) != 0) {
-        transaction.writes().addUnpublished(file);
+      Layouts.Contents contents = catalogs.seenBy(transaction.xid()).in(record.file());
+      if (contents.table() != null) {
+        tableRows(kind, kind.flags(record), record, contents.table(), transaction);
+      } else if (contents.toast()) {
+        toastRows(kind, kind.flags(record), record, transaction);
       }
       if (transactions.memory().incomplete > 2L * largestRowBytes) {
         throw record.undecodable(
@@ -129,10 +90,10 @@ final class ChangeDecoder {
   private void toastRows(RowRecord kind, int flags, WalRecord record, OpenTransaction transaction) {
     if (kind == RowRecord.UPDATE || kind == RowRecord.MULTI_INSERT) {
       throw record.unsupported("writes to a TOAST table in an unknown way");
-    } else if (kind == RowRecord.INSERT && (flags & kind.tupleFlags) != 0) {
+    } else if (kind == RowRecord.INSERT && kind.hasTuple(flags)) {
       // The chunks that VACUUM FULL copies are logged without their tuples, and belong to no
       // change.
-      requireKnownForm(kind, flags, record);
+      kind.requireDecodable(record, flags);
       transaction.addToastChunk(record, largestRowBytes);
     }
   }
@@ -143,7 +104,7 @@ final class ChangeDecoder {
       transaction.setSpeculativeInsert(null); // The insert met a conflict after all.
       return;
     }
-    requireKnownForm(kind, flags, record);
+    kind.requireDecodable(record, flags);
     switch (kind) {
       case INSERT -> {
         Change change = insert(record, 0, record.blockLength(), table, transaction.toast(), true);
@@ -160,14 +121,6 @@ final class ChangeDecoder {
     // COPY writes the TOAST chunks of a whole batch before the first of its pages.
     if (kind != RowRecord.MULTI_INSERT || (flags & INSERT_LAST_IN_MULTI) != 0) {
       transaction.clearToast();
-    }
-  }
-
-  private static void requireKnownForm(RowRecord kind, int flags, WalRecord record) {
-    if ((flags & ~kind.knownFlags) != 0) {
-      throw record.unsupported("changes a row and has an unknown flag");
-    } else if ((flags & kind.tupleFlags) == 0) {
-      throw record.unsupported("changes a row without logging it");
     }
   }
 
@@ -236,17 +189,15 @@ final class ChangeDecoder {
     return Arrays.copyOfRange(record.bytes(), index, index + length);
   }
 
-  private void confirm(WalRecord record, LayoutIndex layouts) {
-    if (record.database() == layouts.database() && layouts.table(record.file()) != null) {
-      OpenTransaction transaction = transactions.findOrBegin(record.xid());
-      if (!transaction.isUndecodable() && !transaction.confirmSpeculativeInsert()) {
-        transaction.markUndecodable(record.xid(), record.unsupported("confirms an unknown insert"));
-      }
+  /** The table may have been published or unpublished since the insert, which decides. */
+  private void confirm(WalRecord record) {
+    if (record.database() == database) {
+      transactions.findOrBegin(record.xid()).confirmSpeculativeInsert();
     }
   }
 
-  private void truncate(WalRecord record, LayoutIndex layouts) {
-    if (record.mainInt32(0) != layouts.database()) {
+  private void truncate(WalRecord record) {
+    if (record.mainInt32(0) != database) {
       return;
     }
     int count = record.mainInt32(4);
@@ -254,24 +205,30 @@ final class ChangeDecoder {
     if (record.mainLength() != TRUNCATE_BYTES + 4L * count || (options & ~TRUNCATE_OPTIONS) != 0) {
       throw record.unsupported("truncates tables in an unknown way");
     }
-    List<Integer> published =
-        IntStream.range(0, count)
-            .mapToObj(i -> record.mainInt32(TRUNCATE_BYTES + 4 * i))
-            .filter(layouts::isPublished)
-            .toList();
     OpenTransaction transaction = transactions.findOrBegin(record.xid());
-    transaction.writes().addTruncate();
-    if (!published.isEmpty() && !transaction.isUndecodable()) {
-      // The tables are not described: the transaction may have altered them, and no row follows.
-      transaction.add(new Change.Truncate(record.xid(), new Lsn(record.start()), published));
+    if (transaction.isUndecodable()) {
+      return;
+    }
+    try {
+      Layouts layouts = catalogs.seenBy(transaction.xid());
+      List<Integer> published =
+          IntStream.range(0, count)
+              .mapToObj(i -> record.mainInt32(TRUNCATE_BYTES + 4 * i))
+              .filter(oid -> layouts.published(oid) != null)
+              .toList();
+      if (!published.isEmpty()) {
+        transaction.add(new Change.Truncate(record.xid(), new Lsn(record.start()), published));
+      }
+    } catch (UndecodableWalException undecodable) {
+      transaction.markUndecodable(record.xid(), undecodable);
     }
   }
 
   /** Messages outside of transactions are left out: capture ignores them. */
-  void logicalMessage(WalRecord record, LayoutIndex layouts) {
+  void logicalMessage(WalRecord record) {
     if (record.info() != 0) {
       throw record.unsupported("is an unknown kind of logical message");
-    } else if (record.mainInt32(0) != layouts.database() || record.mainUint8(4) == 0) {
+    } else if (record.mainInt32(0) != database || record.mainUint8(4) == 0) {
       return;
     }
     OpenTransaction transaction = transactions.findOrBegin(record.xid());

@@ -34,13 +34,11 @@ final class EventWriter {
   /** By OID, the tables as they were last described in a committed transaction. */
   private final Map<Integer, TableLayout> described = new HashMap<>();
 
-  private long queuedBytes;
   private long lastCommitPolled;
 
   /** Null if the queue is empty. */
   PendingEvent poll() {
     PendingEvent next = queue.poll();
-    queuedBytes -= next == null ? 0 : next.heapBytes();
     if (next instanceof PendingEvent.Ready ready
         && ready.event() instanceof WalEvent.Commit commit) {
       lastCommitPolled = commit.commit().lsn().bits();
@@ -54,14 +52,6 @@ final class EventWriter {
 
   boolean isEmpty() {
     return queue.isEmpty();
-  }
-
-  long queuedBytes() {
-    return queuedBytes;
-  }
-
-  void forgetDescriptions() {
-    described.clear();
   }
 
   void commit(OpenTransaction transaction, TransactionEnd commit) {
@@ -133,6 +123,5 @@ final class EventWriter {
 
   private void enqueue(PendingEvent event) {
     queue.add(event);
-    queuedBytes += event.heapBytes();
   }
 }

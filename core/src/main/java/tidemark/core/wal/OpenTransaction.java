@@ -2,14 +2,11 @@ package tidemark.core.wal;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
-import tidemark.core.wal.LayoutIndex.CatalogKind;
 import tidemark.core.wal.tuple.TableLayout;
 import tidemark.core.wal.tuple.ToastValues;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -34,8 +31,6 @@ final class OpenTransaction {
 
   private final int xid;
   private final MemoryUse memory;
-  private final WriteSet writes = new WriteSet();
-  private final Set<CatalogKind> catalogs = EnumSet.noneOf(CatalogKind.class);
   private boolean wroteAnyCatalog;
 
   /** The subtransactions that have written any record and were not rolled back, in order. */
@@ -68,31 +63,12 @@ final class OpenTransaction {
     return xid;
   }
 
-  WriteSet writes() {
-    return writes;
-  }
-
-  Set<CatalogKind> catalogs() {
-    return catalogs;
-  }
-
-  /** {@code kind} is null for a catalog that is not watched. */
-  void wroteCatalog(CatalogKind kind) {
+  void wroteCatalog() {
     wroteAnyCatalog = true;
-    if (kind != null) {
-      catalogs.add(kind);
-    }
   }
 
   boolean wroteAnyCatalog() {
     return wroteAnyCatalog;
-  }
-
-  /** The writes to catalogs so far may not have been recognized for what they are. */
-  void assumeAnyCatalog() {
-    if (wroteAnyCatalog) {
-      catalogs.addAll(EnumSet.allOf(CatalogKind.class));
-    }
   }
 
   /** A parent may write its first record after its child did, so the ID need not come last. */
@@ -131,14 +107,12 @@ final class OpenTransaction {
     countIncomplete();
   }
 
-  /** Returns false if there is nothing to confirm. */
-  boolean confirmSpeculativeInsert() {
-    if (speculativeInsert == null) {
-      return false;
+  /** There is none if its table is not published. */
+  void confirmSpeculativeInsert() {
+    if (speculativeInsert != null) {
+      add(speculativeInsert);
+      setSpeculativeInsert(null);
     }
-    add(speculativeInsert);
-    setSpeculativeInsert(null);
-    return true;
   }
 
   ToastValues toast() {

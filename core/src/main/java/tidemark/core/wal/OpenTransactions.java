@@ -43,6 +43,12 @@ final class OpenTransactions {
     return last;
   }
 
+  /** The ID itself, unless it is known to be a subtransaction's. */
+  int topXidOf(int xid) {
+    OpenTransaction transaction = find(xid);
+    return transaction == null ? xid : transaction.xid();
+  }
+
   OpenTransaction findOrBegin(int xid) {
     OpenTransaction transaction = find(xid);
     if (transaction == null) {

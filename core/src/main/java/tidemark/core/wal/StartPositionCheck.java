@@ -3,12 +3,12 @@ package tidemark.core.wal;
 import java.util.HashSet;
 import java.util.Set;
 import tidemark.core.log.Lsn;
-import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.catalog.CatalogSnapshot.Visibility;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
 /**
- * Checks that no schema change falls between the layouts and the WAL that is read: one that their
+ * Checks that no schema change falls between the catalogs and the WAL that is read: one that their
  * snapshot does not see, and whose commit record lies before the start.
  *
  * <p>That happens if the slot has moved on since the snapshot, or while a commit waits for a
@@ -22,7 +22,8 @@ final class StartPositionCheck {
   private static final int LATEST_COMPLETED_OFFSET = 20;
   private static final int XIDS_OFFSET = 24;
 
-  private final SourceLayouts layouts;
+  private final Visibility snapshot;
+  private final Lsn readAt;
   private final Lsn start;
   private final Set<Integer> unaccounted;
   private boolean hasList;
@@ -30,11 +31,12 @@ final class StartPositionCheck {
   /** The first transaction ID that was given out after the list. */
   private int nextXid;
 
-  StartPositionCheck(SourceLayouts layouts, Lsn start) {
-    this.layouts = layouts;
+  StartPositionCheck(Visibility snapshot, Lsn readAt, Lsn start) {
+    this.snapshot = snapshot;
+    this.readAt = readAt;
     this.start = start;
-    unaccounted = new HashSet<>(layouts.snapshot().inProgress());
-    if (!layouts.readAt().covers(start)) {
+    unaccounted = new HashSet<>(snapshot.inProgress());
+    if (!readAt.covers(start)) {
       throw slotHasMoved();
     }
   }
@@ -47,13 +49,12 @@ final class StartPositionCheck {
   }
 
   void runningTransactions(WalRecord list) {
-    if (hasList || list.start() >= layouts.readAt().bits()) {
+    if (hasList || list.start() >= readAt.bits()) {
       return;
     }
     hasList = true;
     nextXid = list.mainInt32(NEXT_XID_OFFSET);
     unaccounted.removeIf(xid -> xid - nextXid >= 0);
-    SourceLayouts.Snapshot snapshot = layouts.snapshot();
     if (list.start() == start.bits()
         && list.mainInt32(LATEST_COMPLETED_OFFSET) - snapshot.xmax() >= 0) {
       throw slotHasMoved();
@@ -66,16 +67,16 @@ final class StartPositionCheck {
     }
   }
 
-  /** Whether some of this transaction's records may lie before the start. */
-  boolean mayHaveBegunEarlier(int xid) {
-    return !hasList || xid - nextXid < 0;
+  /** Whether the WAL leaves no doubt, once it has been read up to the snapshot. */
+  boolean hasPassed() {
+    return !hasList || unaccounted.isEmpty();
   }
 
   /** To be called before a commit is delivered. */
   void requireAllAccounted() {
-    if (hasList && !unaccounted.isEmpty()) {
+    if (!hasPassed()) {
       throw new UndecodableWalException(
-          Reason.STALE_LAYOUTS,
+          Reason.UNKNOWN_CATALOGS,
           "Transaction "
               + Integer.toUnsignedString(unaccounted.iterator().next())
               + " may have changed the schema: it is not visible yet, and has written no WAL since"
@@ -86,6 +87,6 @@ final class StartPositionCheck {
 
   private static UndecodableWalException slotHasMoved() {
     return new UndecodableWalException(
-        Reason.STALE_LAYOUTS, "The slot has moved past the snapshot of the layouts.");
+        Reason.UNKNOWN_CATALOGS, "The slot has moved past the snapshot of the catalogs.");
   }
 }

@@ -1,9 +1,5 @@
 package tidemark.core.wal;
 
-import java.util.HashSet;
-import java.util.Set;
-import tidemark.core.wal.tuple.RelationFile;
-
 /**
  * A commit or abort record, also of a prepared transaction or of a savepoint.
  *
@@ -11,9 +7,7 @@ import tidemark.core.wal.tuple.RelationFile;
  * @param lsn the LSN at which it ends
  * @param micros the commit time as {@code pgoutput} reports it, counted from 2000
  * @param subXids the subtransactions that end with it; those rolled back earlier are not listed
- * @param droppedFiles only those in the replicated database
  * @param changedCatalogs whether it invalidates anything in the replicated database's caches
- * @param invalidatedRelations only those in the replicated database; see {@link #ALL_RELATIONS}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and there may be millions.
 record TransactionEnd(
@@ -22,12 +16,14 @@ record TransactionEnd(
     long lsn,
     long micros,
     int[] subXids,
-    Set<RelationFile> droppedFiles,
-    boolean changedCatalogs,
-    Set<Integer> invalidatedRelations) {
+    boolean commits,
+    boolean changedCatalogs) {
 
-  /** Stands for every relation in an invalidation message. */
-  static final int ALL_RELATIONS = 0;
+  // Operations of the transaction resource manager.
+  static final int COMMIT = 0x00;
+  static final int ABORT = 0x20;
+  static final int COMMIT_PREPARED = 0x30;
+  static final int ABORT_PREPARED = 0x40;
 
   private static final int HAS_FLAGS = 0x80;
 
@@ -46,7 +42,6 @@ record TransactionEnd(
 
   private static final int FILE_BYTES = 12;
   private static final int INVALIDATION_BYTES = 16;
-  private static final int RELATION_CACHE_INVALIDATION = 0xFE;
   private static final int[] NO_XIDS = {};
 
   static TransactionEnd parse(WalRecord record, WalFormat format, int database) {
@@ -60,11 +55,13 @@ record TransactionEnd(
       in.take(8);
     }
     int[] subXids = (flags & SUBTRANSACTIONS) == 0 ? NO_XIDS : in.xids();
-    Set<RelationFile> dropped = (flags & DROPPED_FILES) == 0 ? Set.of() : in.files(database);
-    if ((flags & DROPPED_STATISTICS) != 0) {
-      in.take(in.count(format.statisticsItemBytes()) * format.statisticsItemBytes());
+    if ((flags & DROPPED_FILES) != 0) {
+      in.skipArray(FILE_BYTES);
     }
-    Set<Integer> invalidated = (flags & INVALIDATIONS) == 0 ? Set.of() : in.relations(database);
+    if ((flags & DROPPED_STATISTICS) != 0) {
+      in.skipArray(format.statisticsItemBytes());
+    }
+    boolean changedCatalogs = (flags & INVALIDATIONS) != 0 && in.invalidates(database);
     int xid = (flags & PREPARED_XID) == 0 ? record.xid() : record.mainInt32(in.take(4));
     if ((flags & PREPARED_NAME) != 0) {
       in.skipString();
@@ -81,16 +78,14 @@ record TransactionEnd(
         record.end(),
         micros,
         subXids,
-        dropped,
-        in.invalidatesDatabase,
-        invalidated);
+        record.operation() == COMMIT || record.operation() == COMMIT_PREPARED,
+        changedCatalogs);
   }
 
   /** A cursor in the record's main data. */
   private static final class Sections {
     private final WalRecord record;
     private int offset;
-    private boolean invalidatesDatabase;
 
     Sections(WalRecord record) {
       this.record = record;
@@ -118,29 +113,16 @@ record TransactionEnd(
       return xids;
     }
 
-    Set<RelationFile> files(int database) {
-      Set<RelationFile> files = new HashSet<>();
-      for (int left = count(FILE_BYTES); left > 0; left--) {
-        int at = take(FILE_BYTES);
-        if (record.mainInt32(at + 4) == database) {
-          files.add(new RelationFile(record.mainInt32(at), record.mainInt32(at + 8)));
-        }
+    boolean invalidates(int database) {
+      boolean found = false;
+      for (int left = count(INVALIDATION_BYTES); left > 0; left--) {
+        found |= record.mainInt32(take(INVALIDATION_BYTES) + 4) == database;
       }
-      return files;
+      return found;
     }
 
-    Set<Integer> relations(int database) {
-      Set<Integer> relations = new HashSet<>();
-      for (int left = count(INVALIDATION_BYTES); left > 0; left--) {
-        int at = take(INVALIDATION_BYTES);
-        int scope = record.mainInt32(at + 4); // Zero for all databases.
-        invalidatesDatabase |= scope == database;
-        if (record.mainUint8(at) == RELATION_CACHE_INVALIDATION
-            && (scope == database || scope == 0)) {
-          relations.add(record.mainInt32(at + 8));
-        }
-      }
-      return relations;
+    void skipArray(int itemBytes) {
+      take(count(itemBytes) * itemBytes);
     }
 
     void skipString() {

@@ -1,5 +1,9 @@
 package tidemark.core.wal;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.wal.tuple.RelationFile;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -7,7 +11,8 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
 /**
  * A view of the record that was read last: its header, its first block and its main data. The other
- * blocks and all page images are passed over. Every access is checked against the record's bounds.
+ * blocks and all page images are passed over, until they are asked for. Every access is checked
+ * against the record's bounds.
  */
 final class WalRecord {
   static final int HEADER_BYTES = 24;
@@ -15,7 +20,9 @@ final class WalRecord {
   // Resource managers.
   static final int XLOG = 0;
   static final int TRANSACTION = 1;
+  static final int STORAGE = 2;
   static final int DATABASE = 4;
+  static final int RELATION_MAP = 7;
   static final int STANDBY = 8;
   static final int HEAP2 = 9;
   static final int HEAP = 10;
@@ -35,6 +42,16 @@ final class WalRecord {
   private static final int IMAGE_HAS_HOLE = 0x01;
   private static final int IMAGE_COMPRESSED = 0x1C;
 
+  private static final int RUNNING_TRANSACTIONS = 0x10;
+  private static final int NEW_COMMAND_ID = 0x70;
+
+  /** A page of a relation's main fork. */
+  record Block(int number, Optional<Image> image) {}
+
+  /** A page as it is logged: without its free space, which is the hole, and maybe compressed. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Image(byte[] bytes, int flags, int holeOffset, int holeLength) {}
+
   private byte[] bytes = new byte[0];
   private int base;
   private int length;
@@ -51,8 +68,10 @@ final class WalRecord {
 
   private int tablespace;
   private int filenode;
+  private int mainForkBlockCount;
 
   // All offsets are relative to the record's start.
+  private int headersEnd;
   private int blockOffset;
   private int blockLength;
   private int mainOffset;
@@ -66,6 +85,12 @@ final class WalRecord {
     this.heldLength = heldLength;
     this.start = start;
     this.end = end;
+    readHeaders(null);
+  }
+
+  /** {@code blocks} is null in the first pass, which finds where the headers end. */
+  private void readHeaders(List<Block> blocks) {
+    mainForkBlockCount = 0;
     topLevelXid = 0;
     database = 0;
     blockOffset = 0;
@@ -85,7 +110,7 @@ final class WalRecord {
       } else if (id == TOP_LEVEL_XID) {
         topLevelXid = LittleEndian.int32(bytes, take(4));
       } else if (id <= LAST_BLOCK_ID && id > lastBlock) {
-        blockBytes += readBlockHeader(id, lastBlock < 0);
+        blockBytes += readBlockHeader(id, lastBlock < 0, blockBytes, blocks);
         lastBlock = id;
       } else {
         throw malformed("has an unknown block ID");
@@ -94,12 +119,13 @@ final class WalRecord {
     if (length - cursor != blockBytes + mainLength) {
       throw malformed("has parts that do not add up to its length");
     }
+    headersEnd = cursor;
     blockOffset += cursor;
     mainOffset = length - (int) mainLength;
   }
 
   /** Returns the size of the block's image and data, which follow all headers. */
-  private int readBlockHeader(int id, boolean first) {
+  private int readBlockHeader(int id, boolean first, long earlierBytes, List<Block> blocks) {
     int flags = bytes[take(1)] & 0xFF;
     int dataLength = LittleEndian.uint16(bytes, take(2));
     boolean sameRelation = (flags & SAME_RELATION) != 0;
@@ -107,8 +133,9 @@ final class WalRecord {
       throw malformed("has a block header that contradicts itself");
     }
     int imageLength = 0;
+    int image = -1;
     if ((flags & HAS_IMAGE) != 0) {
-      int image = take(5);
+      image = take(5);
       imageLength = LittleEndian.uint16(bytes, image);
       if ((bytes[image + 4] & IMAGE_HAS_HOLE) != 0 && (bytes[image + 4] & IMAGE_COMPRESSED) != 0) {
         take(2); // The hole's length.
@@ -122,7 +149,67 @@ final class WalRecord {
       blockOffset = imageLength;
       blockLength = dataLength;
     }
+    if ((flags & FORK_MASK) == 0) {
+      mainForkBlockCount++;
+      if (blocks != null) {
+        blocks.add(
+            new Block(
+                LittleEndian.int32(bytes, locator + (sameRelation ? 0 : 12)),
+                image < 0 ? Optional.empty() : Optional.of(image(image, earlierBytes))));
+      }
+    }
     return imageLength + dataLength;
+  }
+
+  private Image image(int header, long earlierBytes) {
+    int size = LittleEndian.uint16(bytes, header);
+    int flags = bytes[header + 4] & 0xFF;
+    int holeLength =
+        (flags & IMAGE_COMPRESSED) == 0
+            ? PageImages.PAGE_BYTES - size
+            : (flags & IMAGE_HAS_HOLE) == 0 ? 0 : LittleEndian.uint16(bytes, header + 5);
+    int from = index(headersEnd + earlierBytes, size, length);
+    return new Image(
+        Arrays.copyOfRange(bytes, from, from + size),
+        flags,
+        LittleEndian.uint16(bytes, header + 2),
+        holeLength);
+  }
+
+  int mainForkBlockCount() {
+    return mainForkBlockCount;
+  }
+
+  List<Block> mainForkBlocks() {
+    List<Block> blocks = new ArrayList<>();
+    readHeaders(blocks);
+    return blocks;
+  }
+
+  /** It has the checksum of the whole record. */
+  byte[] header() {
+    return Arrays.copyOfRange(bytes, base, base + HEADER_BYTES);
+  }
+
+  byte[] copy() {
+    int from = index(0, length, length);
+    return Arrays.copyOfRange(bytes, from, from + length);
+  }
+
+  /** PostgreSQL logs such a record for each transactional write to a catalog of that database. */
+  boolean isCommandIdIn(int databaseOid) {
+    return resourceManager() == HEAP2
+        && operation() == NEW_COMMAND_ID
+        && mainInt32(20) == databaseOid;
+  }
+
+  boolean listsRunningTransactions() {
+    return resourceManager() == STANDBY && info() == RUNNING_TRANSACTIONS;
+  }
+
+  /** In such a list. */
+  int oldestRunningXid() {
+    return mainInt32(16);
   }
 
   private int take(int count) {

@@ -3,7 +3,7 @@ package tidemark.core.wal;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import tidemark.core.log.Lsn;
-import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.catalog.CatalogSnapshot.Server;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
@@ -15,7 +15,7 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 final class WalRecordReader {
   private static final int PAGE_BYTES = 8192;
   private static final int SHORT_PAGE_HEADER_BYTES = 24;
-  private static final int LONG_PAGE_HEADER_BYTES = 40;
+  static final int LONG_PAGE_HEADER_BYTES = 40;
   private static final int CONTINUES_RECORD = 0x01;
   private static final int LONG_HEADER = 0x02;
 
@@ -28,7 +28,7 @@ final class WalRecordReader {
   private static final int USUAL_BUFFER_BYTES = 64 << 10;
 
   private final WalFormat format;
-  private final SourceLayouts.Server server;
+  private final Server server;
   private final int largestRecordBytes;
   private final CRC32C checksum = new CRC32C();
   private final byte[] pageHeader = new byte[LONG_PAGE_HEADER_BYTES];
@@ -52,7 +52,7 @@ final class WalRecordReader {
   private int assembled;
 
   /** {@code start} is where a record begins, or the page on which it comes first. */
-  WalRecordReader(SourceLayouts.Server server, Lsn start, int largestRecordBytes) {
+  WalRecordReader(Server server, Lsn start, int largestRecordBytes) {
     this.server = server;
     this.largestRecordBytes = Math.max(largestRecordBytes, USUAL_BUFFER_BYTES);
     format = WalFormat.of(server.majorVersion());
@@ -73,13 +73,6 @@ final class WalRecordReader {
   /** The record that {@link #advance} has read. It is valid until the next call. */
   WalRecord record() {
     return record;
-  }
-
-  /** Whether all records below {@code lsn} have been read. */
-  boolean hasReached(Lsn lsn) {
-    // PostgreSQL reports an insert position at the start of a page as lying after the header.
-    int header = recordEnd % PAGE_BYTES == 0 ? headerBytes(recordEnd) : 0;
-    return recordEnd + header >= lsn.bits();
   }
 
   /** Reads the next record. Returns false if that takes more input. */

@@ -3,7 +3,6 @@ package tidemark.core.handover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tidemark.core.handover.HandoverPolicy.Candidate;
@@ -92,8 +91,7 @@ class HandoverPolicyTest {
     }
     assertThat(policy.walsenderStarted(later))
         .contains(
-            new HandoverPolicy.NextTry(
-                HandoverPolicy.FIRST_PAUSE.multipliedBy(2), new Lsn(101), Optional.empty()));
+            new HandoverPolicy.NextTry(HandoverPolicy.FIRST_PAUSE.multipliedBy(2), new Lsn(101)));
   }
 
   @Test

@@ -6,16 +6,10 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.zip.CRC32C;
 import tidemark.core.log.Lsn;
-import tidemark.core.wal.tuple.ColumnLayout;
-import tidemark.core.wal.tuple.RelationFile;
-import tidemark.core.wal.tuple.SourceLayouts;
-import tidemark.core.wal.tuple.StoredType;
-import tidemark.core.wal.tuple.TableLayout;
+import tidemark.core.wal.catalog.CatalogSnapshot.Server;
+import tidemark.core.wal.tuple.Lz4Decompressor;
 
 /** Writes WAL as PostgreSQL 18 does, for one published table {@code (id int4, body text)}. */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is from ByteBuffer.allocate().
@@ -31,6 +25,9 @@ final class SyntheticWal {
   private static final int PAGE_BYTES = 8192;
   private static final long SYSTEM_ID = 77;
 
+  static final Server SERVER = new Server(18, SYSTEM_ID, DATABASE, TABLESPACE, SEGMENT_BYTES);
+  static final Lz4Decompressor NO_LZ4 = (block, at, length, target) -> -1;
+
   /** A record before it gets its length, link and checksum. */
   @SuppressWarnings("ArrayRecordComponent")
   record Draft(int xid, int resourceManager, int info, byte[] body) {}
@@ -38,39 +35,6 @@ final class SyntheticWal {
   private final ByteArrayOutputStream unread = new ByteArrayOutputStream();
   private long position = START.bits();
   private long previous;
-
-  static SourceLayouts layouts() {
-    return layouts(new SourceLayouts.Snapshot(3, Set.of()), START);
-  }
-
-  static SourceLayouts layouts(SourceLayouts.Snapshot snapshot, Lsn readAt) {
-    TableLayout table =
-        new TableLayout(
-            TABLE,
-            "public",
-            "notes",
-            new RelationFile(TABLESPACE, TABLE),
-            Optional.of(
-                new TableLayout.ToastTable(TOAST_TABLE, new RelationFile(TABLESPACE, TOAST_TABLE))),
-            'd',
-            List.of(column("id", 23, 4, "int4out"), column("body", 25, -1, "textout")),
-            Optional.empty());
-    return new SourceLayouts(
-        new SourceLayouts.Server(180_001, SYSTEM_ID, DATABASE, SEGMENT_BYTES),
-        snapshot,
-        readAt,
-        List.of(table),
-        List.of(
-            new SourceLayouts.WatchedCatalog(
-                PG_CLASS, "pg_class", new RelationFile(TABLESPACE, PG_CLASS), true)),
-        Set.of());
-  }
-
-  private static ColumnLayout column(String name, int type, int length, String outputFunction) {
-    StoredType stored =
-        StoredType.base(new StoredType.Storage(type, name, length, 4), outputFunction, 18);
-    return new ColumnLayout(name, type, -1, stored, true, length > 0, Optional.empty());
-  }
 
   static Draft insert(int xid, int topLevelXid, int textBytes) {
     return heap(xid, topLevelXid, 0x00, TABLE, tuple(textBytes), new byte[] {1, 0, 0x08});
@@ -143,9 +107,52 @@ final class SyntheticWal {
     return plain(xid, WalRecord.TRANSACTION, 0x20, new byte[8]);
   }
 
-  /** Invalidates one entry of a catalog cache, as a renamed enum label does. */
-  static Draft commitOfCatalogWrite(int xid) {
-    return plain(xid, WalRecord.TRANSACTION, 0x80, integers(1, 0, 0x08, 1, 23, DATABASE, 0, 0));
+  static Draft catalogInsert(int xid, int file, int item, byte[] row, int columns) {
+    byte[] main = written(buffer(3).putShort((short) item).put((byte) 0));
+    return heap(xid, 0, 0x00, file, written(catalogTuple(buffer(300), columns).put(row)), main);
+  }
+
+  /** Logs only the bytes that differ, as PostgreSQL does if the row stays on its page. */
+  static Draft catalogUpdate(
+      int xid, int file, int oldItem, int item, byte[] before, byte[] after, int columns) {
+    int prefix = Arrays.mismatch(before, after);
+    int suffix = 0;
+    while (before[before.length - suffix - 1] == after[after.length - suffix - 1]) {
+      suffix++;
+    }
+    ByteBuffer data = buffer(300).putShort((short) prefix).putShort((short) suffix);
+    catalogTuple(data, columns).put(after, prefix, after.length - prefix - suffix);
+    byte[] main = Arrays.copyOf(integers(xid, 0x60 << 24 | oldItem, 0, item), 14);
+    return heap(xid, 0, 0x20, file, written(data), main);
+  }
+
+  static Draft createFile(int xid, int file) {
+    return plain(xid, WalRecord.STORAGE, 0x10, integers(TABLESPACE, DATABASE, file, 0));
+  }
+
+  /** The image of a page with one frozen row. */
+  static Draft wholePage(int xid, int file, byte[] row, int columns) {
+    int tupleBytes = 24 + row.length;
+    ByteBuffer body = buffer(400).put((byte) 0).put((byte) 0x10).putShort((short) 0);
+    body.putShort((short) (28 + tupleBytes)).putShort((short) 28).put((byte) 0x03);
+    body.put(integers(TABLESPACE, DATABASE, file, 0));
+    body.put(integers(0, 0, 0, 28, 0, 0, tupleBytes << 17 | 1 << 15 | (PAGE_BYTES - tupleBytes)));
+    catalogTuple(body.put(new byte[18]), columns).put(row);
+    return new Draft(xid, WalRecord.XLOG, 0xB0, written(body));
+  }
+
+  static Draft relationMap(int xid, int catalog, int file) {
+    byte[] main = integers(DATABASE, TABLESPACE, 0, 0, 1, catalog, file);
+    return plain(xid, WalRecord.RELATION_MAP, 0, main);
+  }
+
+  private static ByteBuffer catalogTuple(ByteBuffer out, int columns) {
+    return out.putShort((short) columns).putShort((short) 0x0B00).put((byte) 24).put((byte) 0);
+  }
+
+  /** The server has restarted with this {@code wal_level}, of which 2 is {@code logical}. */
+  static Draft walLevel(int level) {
+    return plain(0, WalRecord.XLOG, 0x60, integers(0, 0, 0, 0, 0, level, 0));
   }
 
   static Draft catalogRewrite(int xid) {

@@ -1,22 +1,29 @@
 package tidemark.core.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.wal.SyntheticCatalogs.schemaRow;
+import static tidemark.core.wal.SyntheticCatalogs.tableRow;
+import static tidemark.core.wal.SyntheticCatalogs.transientRow;
 import static tidemark.core.wal.SyntheticWal.DATABASE;
+import static tidemark.core.wal.SyntheticWal.PG_CLASS;
 import static tidemark.core.wal.SyntheticWal.START;
+import static tidemark.core.wal.SyntheticWal.TABLE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fuzzer;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.SyntheticWal.Draft;
-import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.catalog.Catalog;
 import tidemark.core.wal.tuple.UndecodableWalException;
 
 /** Whatever the bytes, the decoder may only give up: no other exception, and no huge allocation. */
 class WalDecoderFuzzTest {
-  private static final SourceLayouts LAYOUTS = SyntheticWal.layouts();
+  private static final int SCHEMAS = Catalog.NAMESPACE.oid();
+  private static final int NEW_FILE = 40_000;
   private static final int ROUNDS = Fuzzer.ROUNDS / 5;
 
   private static final List<Draft> RECORDS =
@@ -38,15 +45,53 @@ class WalDecoderFuzzTest {
           SyntheticWal.commit(20),
           SyntheticWal.catalogWrite(30),
           SyntheticWal.truncate(30),
-          SyntheticWal.commitOfDdl(30));
+          SyntheticWal.catalogUpdate(
+              30, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("memos", TABLE), 13),
+          SyntheticWal.insert(30, 0, 3),
+          SyntheticWal.commitOfDdl(30),
+          SyntheticWal.createFile(31, NEW_FILE),
+          SyntheticWal.catalogInsert(31, PG_CLASS, 51, transientRow(NEW_FILE, SCHEMAS), 13),
+          SyntheticWal.wholePage(31, NEW_FILE, schemaRow("public"), 2),
+          SyntheticWal.catalogUpdate(
+              31, NEW_FILE, 1, 2, schemaRow("public"), schemaRow("private"), 2),
+          SyntheticWal.insert(31, 0, 3),
+          SyntheticWal.relationMap(31, SCHEMAS, NEW_FILE),
+          SyntheticWal.commit(31));
 
   @Test
-  void theUndamagedWalIsDecodedUpToItsSchemaChange() {
+  void theUndamagedWalIsDecodedThroughItsSchemaChanges() {
     String tags =
         decode(walOf(RECORDS), new Fuzzer(0)).stream()
             .map(message -> message.substring(0, 1))
             .collect(Collectors.joining());
-    assertThat(tags).isEqualTo("RIIUDIIILCIC");
+    assertThat(tags).isEqualTo("RIIUDIIILCICTRICRIC");
+    assertThat(String.join("\n", decode(walOf(RECORDS), new Fuzzer(0))))
+        .containsSubsequence("public.notes", "public.memos", "private.memos");
+  }
+
+  @Test
+  void walThatIsCutAnywhereGivesAPrefixOfTheRightMessages() {
+    byte[] wal = walOf(RECORDS);
+    List<String> right = decode(wal, new Fuzzer(0));
+    for (int length = 0; length < wal.length - 8; length += 3) {
+      List<String> messages = decode(Arrays.copyOf(wal, length), new Fuzzer(length));
+      assertThat(messages)
+          .hasSizeLessThan(right.size())
+          .isEqualTo(right.subList(0, messages.size()));
+    }
+  }
+
+  @Test
+  void nothingIsDecodedAfterLogicalWalWasTurnedOff() {
+    for (int level = 0; level <= 2; level++) {
+      byte[] wal =
+          walOf(
+              List.of(
+                  SyntheticWal.walLevel(level),
+                  SyntheticWal.insert(10, 0, 1),
+                  SyntheticWal.commit(10)));
+      assertThat(decode(wal, new Fuzzer(0))).hasSize(level == 2 ? 3 : 0);
+    }
   }
 
   @Test
@@ -103,7 +148,7 @@ class WalDecoderFuzzTest {
 
   private static List<String> decodeUnwatched(byte[] wal, Fuzzer fuzzer) {
     WalDecoder decoder =
-        new WalDecoder(LAYOUTS, (block, offset, length, target) -> -1, START, START, 1 << 20);
+        new WalDecoder(SyntheticCatalogs.follower(), SyntheticWal.NO_LZ4, START, START, 1 << 20);
     List<String> messages = new ArrayList<>();
     try {
       for (int from = 0; from < wal.length; ) {

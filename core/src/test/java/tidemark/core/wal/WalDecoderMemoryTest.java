@@ -75,13 +75,20 @@ class WalDecoderMemoryTest {
         });
   }
 
+  @Test
+  void theCatalogsAreLimited() {
+    assertTooLarge(
+        () -> {
+          for (int item = 100; item < 10_000; item++) {
+            byte[] row = SyntheticCatalogs.transientRow(50_000 + item, 0);
+            write(SyntheticWal.catalogInsert(10, SyntheticWal.PG_CLASS, item, row, 13));
+          }
+        });
+  }
+
   private static WalDecoder decoderAfter(Lsn deliverAfter) {
     return new WalDecoder(
-        SyntheticWal.layouts(),
-        (block, offset, length, target) -> -1,
-        START,
-        deliverAfter,
-        LARGEST_ROW_BYTES);
+        SyntheticCatalogs.follower(), SyntheticWal.NO_LZ4, START, deliverAfter, LARGEST_ROW_BYTES);
   }
 
   private void write(Draft... records) {

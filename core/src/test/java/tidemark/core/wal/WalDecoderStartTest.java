@@ -2,14 +2,18 @@ package tidemark.core.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.core.wal.SyntheticCatalogs.tableRow;
+import static tidemark.core.wal.SyntheticWal.NO_LZ4;
+import static tidemark.core.wal.SyntheticWal.PG_CLASS;
 import static tidemark.core.wal.SyntheticWal.START;
+import static tidemark.core.wal.SyntheticWal.TABLE;
 import static tidemark.core.wal.SyntheticWal.catalogRewrite;
+import static tidemark.core.wal.SyntheticWal.catalogWrite;
 import static tidemark.core.wal.SyntheticWal.commit;
-import static tidemark.core.wal.SyntheticWal.commitOfCatalogWrite;
-import static tidemark.core.wal.SyntheticWal.commitOfDdl;
 import static tidemark.core.wal.SyntheticWal.insert;
 import static tidemark.core.wal.SyntheticWal.runningTransactions;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,22 +21,19 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.SyntheticWal.Draft;
-import tidemark.core.wal.tuple.Lz4Decompressor;
-import tidemark.core.wal.tuple.SourceLayouts;
-import tidemark.core.wal.tuple.SourceLayouts.Snapshot;
+import tidemark.core.wal.catalog.CatalogSnapshot.Visibility;
 
 /** A schema change must not go unnoticed because of where the decoder starts to read. */
 class WalDecoderStartTest {
-  private static final Snapshot ALL_BUT_10 = new Snapshot(20, Set.of(10));
-  private static final Snapshot ALL_BUT_11 = new Snapshot(20, Set.of(11));
-  private static final Lz4Decompressor NO_LZ4 = (block, at, length, target) -> -1;
+  private static final Visibility ALL_BUT_10 = new Visibility(20, Set.of(10));
+  private static final Visibility ALL_BUT_11 = new Visibility(20, Set.of(11));
 
   private WalDecoder decoder;
 
   @Test
   void aCommitThatIsInvisibleAndLiesBeforeTheStartIsADoubt() {
     List<Draft> before = List.of(runningTransactions(10));
-    for (Snapshot snapshot : List.of(ALL_BUT_10, new Snapshot(10, Set.of()))) {
+    for (Visibility snapshot : List.of(ALL_BUT_10, new Visibility(10, Set.of()))) {
       assertThatThrownBy(() -> decode(snapshot, before, insert(20, 0, 1), commit(20)))
           .hasMessageContaining("Transaction 10 may have changed the schema");
     }
@@ -51,93 +52,101 @@ class WalDecoderStartTest {
   }
 
   @Test
-  void aCatalogWriteFromBeforeTheStartIsKnownByItsInvalidations() {
-    List<Draft> before =
-        List.of(runningTransactions(10), insert(11, 0, 1), commitOfCatalogWrite(10));
+  void beforeTheSnapshotOnlyWhatItDoesNotSeeIsFollowed() {
+    List<Draft> before = List.of(moveTable(10), commit(10));
+    assertThat(decode(ALL_BUT_10, before, insert(20, 0, 1), commit(20))).isEmpty();
+    assertThat(decode(ALL_BUT_11, before, insert(20, 0, 1), commit(20))).isEqualTo("RIC");
+  }
+
+  @Test
+  void anOpenWriteToACatalogThatWasRewrittenBeforeTheSnapshotIsADoubt() {
+    List<Draft> before = List.of(catalogWrite(11), catalogRewrite(10));
     assertThatThrownBy(() -> decode(ALL_BUT_11, before, commit(11)))
-        .hasMessageContaining("open across a schema change");
-
-    // This one began after the start, and so is known to have written no watched catalog.
-    List<Draft> later = List.of(runningTransactions(9), insert(11, 0, 1), commitOfCatalogWrite(10));
-    assertThat(decode(ALL_BUT_11, later, commit(11))).isEqualTo("RIC");
+        .hasMessageContaining("rewritten just before");
   }
 
   @Test
-  void theLayoutsAreNotKnownToHoldBeforeTheRewriteOfACatalog() {
-    List<Draft> before = List.of(insert(11, 0, 1), catalogRewrite(10));
-    assertThatThrownBy(() -> decode(ALL_BUT_11, before, commit(11)))
-        .hasMessageContaining("open across a schema change");
-    assertThat(decoder.lastLayoutChange()).isEqualTo(decoder.decodedUpTo());
+  void aLogIsReplayedOnlyForTheHistoryThatItCameFrom() {
+    List<FollowedRecord> log = new ArrayList<>();
+    CatalogFollower first = SyntheticCatalogs.follower();
+    first.logTo(log::add);
+    decoder = new WalDecoder(first, NO_LZ4, START, START, 1 << 20);
+    SyntheticWal original = new SyntheticWal();
+    List.of(moveTable(10), commit(10), runningTransactions(11)).forEach(original::append);
+    tags(START, original.take());
+
+    assertThat(afterReplay(log, runningTransactions(11))).as("the table has moved").isEmpty();
+    assertThatThrownBy(() -> afterReplay(log, runningTransactions(12)))
+        .hasMessageContaining("does not continue their stored copy");
+  }
+
+  /** Reads from the log's last record, in whose place the WAL has {@code first}. */
+  private String afterReplay(List<FollowedRecord> log, Draft first) {
+    SyntheticWal wal = new SyntheticWal();
+    List.of(moveTable(10), commit(10)).forEach(wal::append);
+    Lsn restart = wal.end();
+    wal.take();
+    List.of(first, insert(20, 0, 1), commit(20)).forEach(wal::append);
+    CatalogFollower catalogs = SyntheticCatalogs.follower();
+    log.subList(0, log.size() - 1).forEach(catalogs::replay);
+    assertThat(catalogs.expect(log.get(log.size() - 1))).isTrue();
+    decoder = new WalDecoder(catalogs, NO_LZ4, restart, restart, 1 << 20);
+    return tags(restart, wal.take());
+  }
+
+  /** After this, the rows that {@link SyntheticWal} writes are no longer the published table's. */
+  private static Draft moveTable(int xid) {
+    return SyntheticWal.catalogUpdate(
+        xid, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("notes", TABLE + 9), 13);
   }
 
   @Test
-  void layoutsThatAreKnownByTheirDigestAllowNoLaterChange() {
-    for (Draft change : List.of(commitOfDdl(10), catalogRewrite(10))) {
-      SyntheticWal wal = new SyntheticWal();
-      wal.append(change);
-      Lsn changed = wal.end();
-      List.of(insert(11, 0, 1), commit(11)).forEach(wal::append);
-      SourceLayouts layouts = SyntheticWal.layouts(new Snapshot(20, Set.of()), wal.end());
-      byte[] bytes = wal.take();
-
-      decoder = new WalDecoder(layouts, NO_LZ4, START, changed, 1 << 20);
-      decoder.requireUnchangedAfter(changed);
-      assertThat(decoder.layoutsHoldSince()).isEqualTo(Lsn.MAX);
-      assertThat(tags(bytes)).isEqualTo("RIC");
-      assertThat(decoder.layoutsHoldSince()).isEqualTo(wal.end());
-
-      decoder = new WalDecoder(layouts, NO_LZ4, START, changed, 1 << 20);
-      decoder.requireUnchangedAfter(START);
-      assertThatThrownBy(() -> tags(bytes)).hasMessageContaining("after its digest was taken");
-    }
-  }
-
-  @Test
-  void theLayoutsDoNotHoldBeforeAMoveOfTheDatabase() {
+  void theCatalogsDoNotHoldBeforeAMoveOfTheDatabase() {
     SyntheticWal wal = new SyntheticWal();
     wal.append(SyntheticWal.databaseMove(9, SyntheticWal.DATABASE));
     Lsn moved = wal.end();
     wal.append(SyntheticWal.databaseMove(10, SyntheticWal.DATABASE + 1));
-    SourceLayouts layouts = SyntheticWal.layouts(new Snapshot(20, Set.of()), wal.end());
+    CatalogFollower catalogs = SyntheticCatalogs.follower(ALL_BUT_11, wal.end());
     byte[] bytes = wal.take();
 
-    decoder = WalDecoder.forScan(layouts, NO_LZ4, START, 1 << 20);
-    assertThat(tags(bytes)).isEmpty();
-    assertThat(decoder.lastLayoutChange()).isEqualTo(moved);
+    decoder = WalDecoder.forScan(catalogs, NO_LZ4, START, 1 << 20);
+    assertThat(tags(START, bytes)).isEmpty();
+    assertThat(catalogs.holdSince()).isEqualTo(moved);
 
-    decoder = new WalDecoder(layouts, NO_LZ4, START, START, 1 << 20);
-    assertThatThrownBy(() -> tags(bytes)).hasMessageContaining("moved to another tablespace");
+    decoder = new WalDecoder(SyntheticCatalogs.follower(), NO_LZ4, START, START, 1 << 20);
+    assertThatThrownBy(() -> tags(START, bytes))
+        .hasMessageContaining("moved to another tablespace");
   }
 
   @Test
   void aScanPrintsNothingOfALargeTransactionAndFindsTheLastChange() {
     SyntheticWal wal = new SyntheticWal();
-    wal.append(commitOfDdl(9));
+    List.of(moveTable(9), commit(9)).forEach(wal::append);
     Lsn changed = wal.end();
     IntStream.range(0, 5000).forEach(row -> wal.append(insert(10, 0, 1000)));
-    decoder =
-        WalDecoder.forScan(SyntheticWal.layouts(ALL_BUT_10, wal.end()), NO_LZ4, START, 1 << 20);
-    assertThat(tags(wal.take())).isEmpty();
-    assertThat(decoder.lastLayoutChange()).isEqualTo(changed);
+    CatalogFollower catalogs = SyntheticCatalogs.follower(ALL_BUT_10, wal.end());
+    decoder = WalDecoder.forScan(catalogs, NO_LZ4, START, 1 << 20);
+    assertThat(tags(START, wal.take())).isEmpty();
+    assertThat(catalogs.holdSince()).isEqualTo(changed);
   }
 
-  private String decode(Snapshot snapshot, List<Draft> before, Draft... after) {
+  private String decode(Visibility snapshot, List<Draft> before, Draft... after) {
     return decode(snapshot, before, START, after);
   }
 
   /** Returns the messages' tags. The layouts were read between {@code before} and {@code after}. */
-  private String decode(Snapshot snapshot, List<Draft> before, Lsn readFrom, Draft... after) {
+  private String decode(Visibility snapshot, List<Draft> before, Lsn readFrom, Draft... after) {
     SyntheticWal wal = new SyntheticWal();
     before.forEach(wal::append);
     Lsn readAt = wal.end();
     List.of(after).forEach(wal::append);
-    SourceLayouts layouts = SyntheticWal.layouts(snapshot, readAt);
-    decoder = new WalDecoder(layouts, NO_LZ4, readFrom, readAt, 1 << 20);
-    return tags(wal.take());
+    CatalogFollower catalogs = SyntheticCatalogs.follower(snapshot, readAt);
+    decoder = new WalDecoder(catalogs, NO_LZ4, readFrom, readAt, 1 << 20);
+    return tags(START, wal.take());
   }
 
-  private String tags(byte[] bytes) {
-    decoder.feed(START.bits(), bytes, 0, bytes.length);
+  private String tags(Lsn from, byte[] bytes) {
+    decoder.feed(from.bits(), bytes, 0, bytes.length);
     StringBuilder tags = new StringBuilder();
     for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
       tags.append(EventText.tag(event));

@@ -111,6 +111,7 @@ class PhysicalDecodingTest {
       // The source refuses the stream, as a hosted service does, and rounds its floats.
       proxy.replace(PHYSICAL_COMMAND, "REPLICATION REFUSED!");
       proxy.replace("SET extra_float_digits = 3", "SET extra_float_digits = 0");
+      proxy.replace("'') <> printed", "'') IS NULL   "); // Or the check at the start would notice.
       try (Replication replication = start(new Database(proxy.port(), Sources.NAME))) {
         assertARefusalLeavesTheWalsenderAtWork(replication, proxy);
         assertCommandsKnowOfIt(replication);
@@ -122,7 +123,7 @@ class PhysicalDecodingTest {
 
   @SideBySide
   @Test
-  void aRestartScansTheBacklogOnlyIfTheLayoutsDifferAndEndsAFrozenReader() throws SQLException {
+  void aRestartDecodesTheBacklogByTheStoredCatalogsAndEndsAFrozenReader() throws SQLException {
     try (Postgres server = Servers.small(Version.V18);
         Replication replication =
             start(
@@ -131,7 +132,7 @@ class PhysicalDecodingTest {
       Database source = replication.source();
       String backlog =
           "INSERT INTO t (at, pad) SELECT now(), repeat('p', 500) FROM generate_series(1, 40000)";
-      stopWithADigest(replication);
+      stopWhileAtWork(replication);
       try (Connection frozen = source.connectToWalsender();
           Statement sql = frozen.createStatement()) {
         sql.execute("SET wal_sender_timeout = 0");
@@ -152,19 +153,19 @@ class PhysicalDecodingTest {
         assertThat(source.rows("SELECT pid FROM pg_stat_activity")).doesNotContain(frozenPid);
       }
 
-      // The layouts end up as they were, but would misread the row in between.
-      stopWithADigest(replication);
+      // The catalogs end up as they were, but would misread the row in between.
+      stopWhileAtWork(replication);
       source.execute(
           backlog,
           "SET TimeZone = 'UTC'; ALTER TABLE t ALTER at TYPE timestamptz",
           "INSERT INTO t (at) VALUES (now())",
           "SET TimeZone = 'UTC'; ALTER TABLE t ALTER at TYPE timestamp");
+      int logged = replication.run().log().length();
       replication.run().restart();
-      eventually(
-          () ->
-              assertThat(replication.run().log())
-                  .contains("changed the schema before the layouts were read"));
       replication.assertSame();
+      awaitPhysical(replication);
+      assertThat(replication.run().log().substring(logged))
+          .doesNotContain("for schema changes", "cannot take over", "the walsender takes over");
     }
   }
 
@@ -200,14 +201,12 @@ class PhysicalDecodingTest {
     }
   }
 
-  /** The digest is stored before the slot is advanced, and ZooKeeper has it a moment later. */
-  private static void stopWithADigest(Replication replication) {
+  private static void stopWhileAtWork(Replication replication) {
     awaitPhysical(replication);
     for (int round = 0; round < 2; round++) {
       replication.assertSameAfter("INSERT INTO t (at) VALUES (now())");
       awaitTheSlot(replication);
     }
-    Wait.sleep(Duration.ofMillis(500));
     replication.run().stop();
   }
 
@@ -313,7 +312,8 @@ class PhysicalDecodingTest {
           "CREATE TABLE batch (k int PRIMARY KEY, body text) PARTITION BY RANGE (k)",
           "CREATE TABLE batch_1 PARTITION OF batch FOR VALUES FROM (0) TO (100000)",
           "TRUNCATE notes",
-          "VACUUM FULL notes",
+          "VACUUM FULL notes, pg_class",
+          "TRUNCATE notes; INSERT INTO notes (body) VALUES ('reloaded')",
           "ALTER TABLE notes ADD COLUMN added int"
         }) {
       source.execute(ddl);

@@ -9,25 +9,33 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.core.source.SourceEvent;
+import tidemark.core.wal.CatalogFollower;
 import tidemark.core.wal.WalDecoder;
-import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.catalog.Catalog;
+import tidemark.core.wal.catalog.CatalogRow;
+import tidemark.core.wal.catalog.CatalogSnapshot;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.source.physical.LayoutReader;
+import tidemark.node.io.source.physical.CatalogReader;
 import tidemark.node.io.source.physical.Lz4Blocks;
+import tidemark.node.io.source.physical.StoredCatalogs;
 
 /**
  * Follows a server's WAL files with the decoder, in pieces of random size, and compares the result
@@ -36,10 +44,17 @@ import tidemark.node.io.source.physical.Lz4Blocks;
 final class DecoderComparison implements AutoCloseable {
   static final int LARGEST_ROW_BYTES = 2 << 20;
   private static final int SEGMENT_BYTES = 16 << 20;
+  private static final List<String> PUBLICATIONS = List.of("everything");
+  private static final AtomicInteger SLOTS = new AtomicInteger();
+
+  /** Up to {@code relpages}, from where on {@code pg_class} is also updated in place. */
+  private static final int STEADY_CLASS_BYTES = 96;
 
   private final Postgres server;
   private final Database database;
-  private final UnaryOperator<SourceLayouts> plantedFault;
+  private final String slot = "comparison_" + SLOTS.incrementAndGet();
+  private final Scratch scratch = Scratch.create("catalogs");
+  private final UnaryOperator<CatalogSnapshot> plantedFault;
   private final SplittableRandom random = new SplittableRandom(1);
   private final CommittedTransactions decoded = new CommittedTransactions();
 
@@ -52,19 +67,22 @@ final class DecoderComparison implements AutoCloseable {
   private Session session;
   private WalDecoder decoder;
   private long position;
-  private int resumptions;
+  private CatalogFollower catalogs;
+  private StoredCatalogs stored;
 
-  DecoderComparison(Postgres server, Database database, UnaryOperator<SourceLayouts> plantedFault)
+  DecoderComparison(Postgres server, Database database) throws SQLException {
+    this(server, database, UnaryOperator.identity());
+  }
+
+  DecoderComparison(Postgres server, Database database, UnaryOperator<CatalogSnapshot> plantedFault)
       throws SQLException {
     this.server = server;
     this.database = database;
     this.plantedFault = plantedFault;
     reconnect();
-    session.call("SELECT pg_create_logical_replication_slot(current_database(), 'pgoutput')");
-    restartLsn =
-        session.lsn(
-            "SELECT restart_lsn::text FROM pg_replication_slots WHERE slot_name = ?",
-            database.name());
+    session.call("SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slot);
+    session.call("SELECT pg_copy_logical_replication_slot(?, ?)", slot, movingSlot());
+    restartLsn = restartLsnOfMovingSlot();
     startDecoder(Lsn.ZERO);
   }
 
@@ -82,42 +100,105 @@ final class DecoderComparison implements AutoCloseable {
     session.execute("CHECKPOINT"); // It logs the running transactions.
   }
 
-  /** Starts a new decoder, as after a restart of capture. */
+  /** Starts a new decoder that reads the catalogs by SQL, as on another machine. */
   void restartDecoder() throws SQLException {
     startDecoder(decoder.decodedUpTo());
   }
 
+  /** Starts a new decoder with the stored catalogs, where the last one has stopped. */
+  void resumeDecoder() {
+    Lsn delivered = decoder.decodedUpTo();
+    reopenStoredCatalogs();
+    decodeWith(stored.resume(PUBLICATIONS, restartLsn, delivered).orElseThrow(), delivered);
+  }
+
+  /** The same, after the slot has advanced as far as it can. */
+  void restartFromStoredCatalogs() throws IOException, SQLException {
+    useRestartLsnOfAdvancedSlot();
+    catchUp();
+    resumeDecoder();
+  }
+
   /** Has later decoders start where a slot that has confirmed everything would have them start. */
   void useRestartLsnOfAdvancedSlot() throws SQLException {
-    session.call("SELECT pg_copy_logical_replication_slot(current_database(), 'copy', true)");
     for (int step = 0; step < 2; step++) {
       session.execute("CHECKPOINT"); // Logs the running transactions.
-      session.call("SELECT pg_replication_slot_advance('copy', ?::pg_lsn)", flush().toString());
+      session.call(
+          "SELECT pg_replication_slot_advance(?, ?::pg_lsn)", movingSlot(), flush().toString());
     }
-    restartLsn =
-        session.lsn("SELECT restart_lsn::text FROM pg_replication_slots WHERE slot_name = 'copy'");
-    session.call("SELECT pg_drop_replication_slot('copy')");
+    restartLsn = restartLsnOfMovingSlot();
+  }
+
+  private String movingSlot() {
+    return slot + "_moving";
+  }
+
+  private Lsn restartLsnOfMovingSlot() throws SQLException {
+    return session.lsn(
+        "SELECT restart_lsn::text FROM pg_replication_slots WHERE slot_name = ?", movingSlot());
   }
 
   private void startDecoder(Lsn handedOverAt) throws SQLException {
-    SourceLayouts layouts = readLayouts();
-    handovers.merge(handedOverAt, layouts.readAt(), Lsn::max);
+    CatalogSnapshot snapshot = plantedFault.apply(readCatalogs());
+    handovers.merge(handedOverAt, snapshot.readAt(), Lsn::max);
+    reopenStoredCatalogs();
+    decodeWith(stored.begin(snapshot, restartLsn), snapshot.readAt());
+  }
+
+  private void reopenStoredCatalogs() {
+    if (stored != null) {
+      stored.close();
+    }
+    stored = new StoredCatalogs(scratch.folder(), 0);
+  }
+
+  private void decodeWith(CatalogFollower follower, Lsn deliverAfter) {
+    catalogs = follower;
     decoder =
-        new WalDecoder(layouts, new Lz4Blocks(), restartLsn, layouts.readAt(), LARGEST_ROW_BYTES);
+        new WalDecoder(catalogs, new Lz4Blocks(), restartLsn, deliverAfter, LARGEST_ROW_BYTES);
     position = restartLsn.bits();
     decoded.forgetOpen();
   }
 
-  private SourceLayouts readLayouts() throws SQLException {
+  private CatalogSnapshot readCatalogs() throws SQLException {
     while (true) {
       try {
-        return plantedFault.apply(LayoutReader.read(session, List.of("everything")).layouts());
+        return CatalogReader.read(session, PUBLICATIONS);
       } catch (SQLException e) {
         if (!tidemark.node.base.postgres.Database.isLockWait(e)) { // A catalog is being rewritten.
           throw e;
         }
       }
     }
+  }
+
+  /** Every followed row is where the server has it, with the same bytes. No DDL may be open. */
+  void assertCatalogsAsOnTheServer() throws IOException, SQLException {
+    catchUp();
+    CatalogSnapshot followed = beginNewLog().orElseThrow();
+    for (CatalogSnapshot.Table expected : readCatalogs().tables()) {
+      Catalog catalog = expected.columns().catalog();
+      Map<Long, CatalogRow> rows = followed.rowsOf(catalog);
+      assertThat(rows.keySet()).as("the rows of %s", catalog).isEqualTo(expected.rows().keySet());
+      expected.rows().forEach((tid, row) -> assertSameBytes(rows.get(tid), row));
+    }
+  }
+
+  private static void assertSameBytes(CatalogRow actual, CatalogRow expected) {
+    Catalog catalog = expected.columns().catalog();
+    int compared =
+        catalog == Catalog.CLASS
+            ? STEADY_CLASS_BYTES
+            : Math.min(actual.known().length, expected.known().length);
+    if (!Arrays.equals(actual.known(), 0, compared, expected.known(), 0, compared)) {
+      assertThat(actual.known()).as("a row of %s", catalog).isEqualTo(expected.known());
+    }
+  }
+
+  private Optional<CatalogSnapshot> beginNewLog() {
+    Optional<CatalogSnapshot> snapshot = catalogs.beginNewLog();
+    snapshot.ifPresent(present -> stored.shorten(present, restartLsn));
+    return snapshot;
   }
 
   /** Decodes at least all that has been written so far. */
@@ -172,19 +253,12 @@ final class DecoderComparison implements AutoCloseable {
     return doubt.detail().contains("/") && doubt.detail().equals(earlier.detail()); // The same LSN.
   }
 
-  private void drain() throws SQLException {
-    while (true) {
-      try {
-        for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
-          decoded.add(event);
-        }
-        return;
-      } catch (UndecodableWalException doubt) {
-        if (!decoder.canResume()) {
-          throw doubt;
-        }
-        resumptions += decoder.resume(readLayouts()) ? 1 : 0;
-      }
+  private void drain() {
+    for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
+      decoded.add(event);
+    }
+    if (stored.isLong()) {
+      beginNewLog();
     }
   }
 
@@ -215,8 +289,9 @@ final class DecoderComparison implements AutoCloseable {
                 .connection()
                 .prepareStatement(
                     """
-                    SELECT lsn::text, data FROM pg_logical_slot_peek_binary_changes(current_database(), NULL, NULL,
-                      'proto_version', '2', 'messages', 'true', 'publication_names', 'everything')""");
+                    SELECT lsn::text, data FROM pg_logical_slot_peek_binary_changes('%s', NULL, NULL,
+                      'proto_version', '2', 'messages', 'true', 'publication_names', 'everything')"""
+                        .formatted(slot));
         ResultSet rows = statement.executeQuery()) {
       while (rows.next()) {
         long lsn = Lsn.parse(rows.getString(1)).bits();
@@ -237,13 +312,17 @@ final class DecoderComparison implements AutoCloseable {
     return doubts;
   }
 
-  /** How often the decoder took new layouts without a handover. */
-  int resumptions() {
-    return resumptions;
-  }
-
   @Override
   public void close() {
+    disconnect();
+    stored.close();
+    scratch.close();
+    database.execute(
+        "SELECT pg_drop_replication_slot('%s'), pg_drop_replication_slot('%s')"
+            .formatted(slot, movingSlot()));
+  }
+
+  void disconnect() {
     scope.close();
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +63,7 @@ class PrintedValuesTest {
   }
 
   private DecoderComparison follow() throws Exception {
-    return new DecoderComparison(server, database, UnaryOperator.identity());
+    return new DecoderComparison(server, database);
   }
 
   /** Returns the number of transactions that were compared. */
@@ -199,7 +198,6 @@ class PrintedValuesTest {
       assertThat(assertPrintedAsByPgOutput(changes)).isEqualTo(changes.length);
       assertThat(database.rows("SELECT DISTINCT pg_column_compression(body) FROM " + method))
           .containsExactlyInAnyOrder("", method);
-      database.execute("SELECT pg_drop_replication_slot(current_database())");
     }
   }
 

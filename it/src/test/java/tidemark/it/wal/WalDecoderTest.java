@@ -20,9 +20,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.catalog.Catalog;
+import tidemark.core.wal.catalog.CatalogSnapshot;
 import tidemark.core.wal.tuple.UndecodableWalException;
-import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
@@ -48,12 +48,6 @@ class WalDecoderTest {
   private Database database;
   private DecoderComparison comparison;
 
-  private enum Outcome {
-    UNNOTICED,
-    NEW_LAYOUTS,
-    HANDOVER
-  }
-
   static Stream<Postgres.Version> versions() {
     return Stream.of(Postgres.Version.OLDEST, Postgres.Version.NEWEST).distinct();
   }
@@ -62,21 +56,9 @@ class WalDecoderTest {
     start(version, UnaryOperator.identity());
   }
 
-  private void start(Postgres.Version version, UnaryOperator<SourceLayouts> plantedFault)
+  private void start(Postgres.Version version, UnaryOperator<CatalogSnapshot> plantedFault)
       throws Exception {
-    Map<String, String> settings =
-        Map.of(
-            "shared_buffers",
-            "32MB",
-            "max_prepared_transactions",
-            "20",
-            "wal_compression",
-            COMPRESSION,
-            "default_toast_compression",
-            COMPRESSION,
-            "fsync",
-            "off");
-    server = SERVERS.computeIfAbsent(version, unused -> Postgres.start(version, settings));
+    server = SERVERS.computeIfAbsent(version, WalDecoderTest::startServer);
     database = server.createDatabase("wal_" + DATABASES.incrementAndGet());
     database.execute(RandomWriter.SCHEMA);
     comparison = new DecoderComparison(server, database, plantedFault);
@@ -86,11 +68,26 @@ class WalDecoderTest {
   void disconnect() {
     if (comparison != null) {
       comparison.close();
-      // One that a failed test has left would keep the next test from creating its slot.
-      database
-          .rows("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")
-          .forEach(name -> database.execute("ROLLBACK PREPARED '" + name + "'"));
+      rollBackPrepared(database);
     }
+  }
+
+  /** One that a failed test has left would keep the next test from creating its slot. */
+  static void rollBackPrepared(Database database) {
+    database
+        .rows("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")
+        .forEach(name -> database.execute("ROLLBACK PREPARED '" + name + "'"));
+  }
+
+  static Postgres startServer(Postgres.Version version) {
+    return Postgres.start(
+        version,
+        Map.of(
+            "shared_buffers", "32MB",
+            "max_prepared_transactions", "20",
+            "wal_compression", COMPRESSION,
+            "default_toast_compression", COMPRESSION.replace("zstd", "lz4"),
+            "fsync", "off"));
   }
 
   @AfterAll
@@ -104,7 +101,7 @@ class WalDecoderTest {
   void randomTransactionsBesideADatabaseWithTheSameFilenodes(Postgres.Version version)
       throws Exception {
     start(version);
-    comparison.close();
+    comparison.disconnect();
     String twin = database.name() + "_twin";
     server.database("postgres").execute("CREATE DATABASE " + twin + " TEMPLATE " + database.name());
     comparison.reconnect();
@@ -117,7 +114,6 @@ class WalDecoderTest {
 
     assertThat(comparison.assertSameAsPgOutput()).isPositive();
     assertThat(comparison.doubts()).isEmpty();
-    assertThat(comparison.resumptions()).isZero();
   }
 
   @ParameterizedTest
@@ -146,21 +142,18 @@ class WalDecoderTest {
     database.execute("INSERT INTO bulk VALUES (1, 'last')");
 
     assertThat(comparison.assertSameAsPgOutput()).isPositive();
-    assertThat(comparison.doubts())
-        .allSatisfy(
-            doubt -> assertThat(doubt.reason()).isIn(Reason.STALE_LAYOUTS, Reason.MALFORMED_ROW));
+    assertThat(comparison.doubts()).isEmpty();
   }
 
   @ParameterizedTest
   @MethodSource("versions")
-  void eachSchemaChangeIsNoticedAndEverydayOnesNeedNoHandover(Postgres.Version version)
-      throws Exception {
+  void noSchemaChangeNeedsAHandoverButALargeRowDoes(Postgres.Version version) throws Exception {
     start(version);
     database.execute("INSERT INTO keyed VALUES (1, 0, noise(200))");
     String toast =
         database.value("SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'keyed'");
     expect(
-        Outcome.UNNOTICED,
+        0,
         "VACUUM ANALYZE keyed",
         "ANALYZE",
         "CREATE TEMP TABLE scratch AS SELECT 1; INSERT INTO bulk VALUES (1)",
@@ -170,9 +163,7 @@ class WalDecoderTest {
         "SELECT pg_replication_origin_create(current_database());"
             + " SELECT pg_replication_origin_session_setup(current_database());"
             + " SELECT pg_replication_origin_xact_setup('0/1', '2001-02-03');"
-            + " INSERT INTO bulk VALUES (2)");
-    expect(
-        Outcome.NEW_LAYOUTS,
+            + " INSERT INTO bulk VALUES (2)",
         "TRUNCATE bulk, unpublished, parted RESTART IDENTITY",
         "VACUUM FULL keyed",
         "VACUUM FULL " + toast,
@@ -188,23 +179,22 @@ class WalDecoderTest {
             + " ALTER PUBLICATION everything ADD TABLE higher",
         "ALTER PUBLICATION everything DROP TABLE high",
         "BEGIN; ALTER TABLE whole ADD COLUMN late int DEFAULT 1; PREPARE TRANSACTION 'ddl';"
-            + " COMMIT PREPARED 'ddl'");
-    expect(
-        Outcome.HANDOVER,
+            + " COMMIT PREPARED 'ddl'",
         "TRUNCATE bulk; INSERT INTO bulk VALUES (4)",
         "TRUNCATE bulk; INSERT INTO bulk VALUES (4); TRUNCATE bulk",
         "ALTER TABLE whole RENAME late TO later; INSERT INTO whole VALUES (5)",
         "CREATE TABLE filled (id int); ALTER PUBLICATION everything ADD TABLE filled;"
-            + " INSERT INTO filled VALUES (6)",
+            + " INSERT INTO filled VALUES (6)");
+    expect(
+        1,
         "SELECT pg_logical_emit_message(true, 'note', repeat('x', 3000000))",
         "INSERT INTO bulk VALUES (7, noise(100000))");
     assertThat(comparison.assertSameAsPgOutput()).isGreaterThan(26);
   }
 
   /** Runs each script, then writes to every table so that stale layouts would show. */
-  private void expect(Outcome outcome, String... scripts) throws Exception {
+  private void expect(int handovers, String... scripts) throws Exception {
     for (String script : scripts) {
-      int resumptions = comparison.resumptions();
       int doubts = comparison.doubts().size();
       database.execute(script.split("; (?=COMMIT PREPARED)"));
       comparison.catchUp();
@@ -213,48 +203,27 @@ class WalDecoderTest {
           UPDATE keyed SET body = noise(200); INSERT INTO whole (id) VALUES (1); DELETE FROM parted;
           INSERT INTO bulk VALUES (0); INSERT INTO parted VALUES (1), (100)""");
       comparison.catchUp();
-      Outcome actual =
-          comparison.doubts().size() > doubts
-              ? Outcome.HANDOVER
-              : comparison.resumptions() > resumptions ? Outcome.NEW_LAYOUTS : Outcome.UNNOTICED;
-      assertThat(actual).as("%s, with %s", script, comparison.doubts()).isEqualTo(outcome);
+      assertThat(comparison.doubts()).as(script).hasSize(doubts + handovers);
     }
   }
 
   @ParameterizedTest
   @MethodSource("versions")
-  void layoutsThatAreAheadOfTheWalDeliverNoWrongRow(Postgres.Version version) throws Exception {
+  void catalogsThatAreAheadOfTheWalDeliverNoWrongRow(Postgres.Version version) throws Exception {
     start(version);
-    database.execute("INSERT INTO low VALUES (1, 0, noise(200))");
-    // The layouts that are read for the first change already include the second.
-    database.execute(
-        "ALTER TABLE bulk ADD COLUMN at timestamp DEFAULT '2020-01-01'",
-        "INSERT INTO bulk VALUES (1)",
-        "ALTER TABLE bulk ALTER at TYPE timestamptz");
-    comparison.catchUp();
-    assertThat(comparison.doubts()).hasSize(1);
-
-    // The same, but the row between them is of another table. The last change fills a TOAST file
-    // that the layouts already know, with chunks that are not logged for decoding.
-    database.execute(
-        "ALTER TABLE bulk DROP COLUMN at",
-        "INSERT INTO keyed VALUES (1)",
-        "TRUNCATE bulk",
-        "VACUUM FULL low");
-    comparison.catchUp();
-    assertThat(comparison.doubts()).hasSize(1);
-
-    // A row is read only after the label that it was written with has been renamed.
+    // A row is read only after the label that it was written with has been renamed. pgoutput
+    // prints the new label too, once another transaction has brought that into its cache.
     try (OpenTransaction open =
         OpenTransaction.on(database, "BEGIN; INSERT INTO whole VALUES (1)")) {
       database.execute("ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'");
       comparison.restartDecoder();
+      database.execute("INSERT INTO whole VALUES (3)");
       open.execute("COMMIT");
     }
     comparison.catchUp();
-    assertThat(comparison.doubts()).hasSize(2);
+    assertThat(comparison.doubts()).isEmpty();
 
-    // A write to a catalog names a file that is gone by the time the layouts are read.
+    // A write to a catalog names a file that is gone by the time the catalogs are read.
     try (OpenTransaction open =
         OpenTransaction.on(database, "BEGIN; ALTER TYPE mood RENAME VALUE 'serene' TO 'still'")) {
       database.execute("VACUUM FULL pg_enum");
@@ -262,7 +231,8 @@ class WalDecoderTest {
       open.execute("COMMIT");
     }
     database.execute("INSERT INTO whole VALUES (2)");
-    assertThat(comparison.assertSameAsPgOutput()).isGreaterThanOrEqualTo(3);
+    assertThat(comparison.assertSameAsPgOutput()).isEqualTo(2);
+    assertThat(comparison.doubts()).hasSize(1);
   }
 
   /** In the WAL it looks like a schema change that still waits for a synchronous standby. */
@@ -289,24 +259,21 @@ class WalDecoderTest {
 
   @ParameterizedTest
   @MethodSource("versions")
-  void aSchemaChangeThatBeganBeforeTheRestartLsnIsNoticedAtItsCommit(Postgres.Version version)
+  void aSchemaChangeThatBeganBeforeTheRestartLsnIsInTheStoredCatalogs(Postgres.Version version)
       throws Exception {
     start(version);
     try (OpenTransaction ddl =
-        OpenTransaction.on(database, "BEGIN; ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'")) {
+        OpenTransaction.on(
+            database, "BEGIN; SAVEPOINT s; ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'")) {
       comparison.advanceRestartLsn();
-      try (OpenTransaction writer =
-          OpenTransaction.on(database, "BEGIN; INSERT INTO whole VALUES (1)")) {
-        ddl.execute("COMMIT");
-        comparison.restartDecoder();
-        writer.execute("COMMIT");
-      }
+      ddl.execute("ALTER TABLE whole ADD later int DEFAULT 1; COMMIT");
     }
     comparison.catchUp();
+    comparison.resumeDecoder();
     database.execute("INSERT INTO whole VALUES (2)");
 
     assertThat(comparison.assertSameAsPgOutput()).isEqualTo(1);
-    assertThat(comparison.doubts()).hasSize(1);
+    assertThat(comparison.doubts()).isEmpty();
   }
 
   @ParameterizedTest
@@ -314,7 +281,7 @@ class WalDecoderTest {
   void largeTransactionsAreStreamedWithTheirRollbacks(Postgres.Version version) throws Exception {
     start(version);
     try (OpenTransaction open = OpenTransaction.on(database, "BEGIN; " + BATCH)) {
-      // The decoder starts inside the transaction, and new layouts arrive while it is open.
+      // The decoder starts inside the transaction, and a table is added while it is open.
       comparison.restartDecoder();
       open.execute("SELECT pg_logical_emit_message(true, 'note', 'kept')");
       open.execute("INSERT INTO whole VALUES (1); SAVEPOINT a; SAVEPOINT b");
@@ -341,7 +308,8 @@ class WalDecoderTest {
   void aCrashLeavesOpenTransactionsAndHalfARecord(Postgres.Version version) throws Exception {
     start(version);
     database.execute("CHECKPOINT; BEGIN; INSERT INTO keyed VALUES (1); PREPARE TRANSACTION 'kept'");
-    try (OpenTransaction open = OpenTransaction.on(database, "BEGIN; " + BATCH)) {
+    try (OpenTransaction open =
+        OpenTransaction.on(database, "BEGIN; ALTER TABLE bulk ADD lost int; " + BATCH)) {
       database.execute("SELECT pg_switch_wal()", "INSERT INTO keyed VALUES (2)");
       comparison.catchUp();
       assertThat(comparison.decoded().openCount()).isEqualTo(1);
@@ -352,7 +320,11 @@ class WalDecoderTest {
     }
     server.restart();
     comparison.reconnect();
-    database.execute("COMMIT PREPARED 'kept'", "INSERT INTO keyed VALUES (3)", "CHECKPOINT");
+    database.execute(
+        "VACUUM pg_attribute",
+        "ALTER TABLE bulk ADD found text; INSERT INTO bulk VALUES (3)",
+        "COMMIT PREPARED 'kept'",
+        "CHECKPOINT");
 
     assertThat(comparison.assertSameAsPgOutput()).isEqualTo(3);
     assertThat(comparison.doubts()).isEmpty();
@@ -361,24 +333,19 @@ class WalDecoderTest {
 
   @ParameterizedTest
   @MethodSource("versions")
-  void theComparisonCatchesADecoderThatMissesASchemaChange(Postgres.Version version)
-      throws Exception {
-    start(
-        version,
-        layouts ->
-            new SourceLayouts(
-                layouts.server(),
-                layouts.snapshot(),
-                layouts.readAt(),
-                layouts.tables(),
-                List.of(),
-                layouts.rowTypeRelations()));
-    database.execute(
-        "ALTER TYPE mood RENAME VALUE 'calm' TO 'cold'", "INSERT INTO whole VALUES (1)");
+  void theComparisonCatchesADecoderWithWrongCatalogs(Postgres.Version version) throws Exception {
+    start(version, WalDecoderTest::withOtherLabels);
+    database.execute("INSERT INTO whole VALUES (1)");
 
     assertThatThrownBy(comparison::assertSameAsPgOutput)
         .isNotInstanceOf(UndecodableWalException.class)
         .hasMessageContaining("message 0 of the commit");
+  }
+
+  /** A label follows two OIDs and its place in the order. */
+  private static CatalogSnapshot withOtherLabels(CatalogSnapshot snapshot) {
+    snapshot.rowsOf(Catalog.ENUM).values().forEach(row -> row.known()[12] = 'x');
+    return snapshot;
   }
 
   private List<Callable<Void>> writers(AtomicInteger transactionsLeft) {

@@ -30,6 +30,7 @@ import tidemark.node.base.security.CertificateAuthority;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.physical.StoredCatalogs;
 
 /** A node's data directory, held by one process at a time. */
 public final class DataDir implements AutoCloseable {
@@ -44,6 +45,7 @@ public final class DataDir implements AutoCloseable {
       List.of(
           "coordination",
           "queue",
+          StoredCatalogs.FOLDER,
           CERTIFICATES,
           RUN,
           RUN + ".new",

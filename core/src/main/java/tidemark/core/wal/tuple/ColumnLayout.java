@@ -9,7 +9,6 @@ import java.util.Optional;
  * @param published whether the value is printed. A dropped column is not, nor is a generated column
  *     that the publication leaves out; both still take room in a tuple.
  * @param key whether {@code pgoutput} flags the column as part of the replica identity
- * @param missingValue the text of {@code attmissingval}, for rows that are older than the column
  */
 public record ColumnLayout(
     String name,
@@ -18,4 +17,4 @@ public record ColumnLayout(
     StoredType type,
     boolean published,
     boolean key,
-    Optional<String> missingValue) {}
+    Optional<MissingValue> missingValue) {}

@@ -43,7 +43,7 @@ record CompositePrinter(int typeOid, List<ColumnLayout> fields) implements Store
       field.type().printNext(tuple.data(), decompressor, out);
       QuotingRule.COMPOSITE_FIELD.apply(out, start);
     } else if (tuple.predates(index) && field.missingValue().isPresent()) {
-      field.type().printMissingValue(field.missingValue().get(), out);
+      field.missingValue().get().print(field.type(), decompressor, out);
       QuotingRule.COMPOSITE_FIELD.apply(out, start);
     }
   }

@@ -20,7 +20,11 @@ final class FloatPrinters {
   private FloatPrinters() {}
 
   static void float4(DatumReader value, TextBuffer out) {
-    print(value.uint32(), FLOAT4, out);
+    float4(value.int32(), out);
+  }
+
+  static void float4(int bits, TextBuffer out) {
+    print(Integer.toUnsignedLong(bits), FLOAT4, out);
   }
 
   static void float8(DatumReader value, TextBuffer out) {

@@ -72,8 +72,13 @@ final class OutputFunctions {
     add("path_out", VARLENA, GeometryPrinters::path);
     add("poly_out", VARLENA, GeometryPrinters::polygon);
 
-    add("$libdir/hstore:hstore_out", VARLENA, ExtensionPrinters::hstore);
-    add("$libdir/ltree:ltree_out", VARLENA, ExtensionPrinters::ltree);
+    add("hstore:hstore_out", VARLENA, ExtensionPrinters::hstore);
+    add("ltree:ltree_out", VARLENA, ExtensionPrinters::ltree);
+    add("vector:vector_out", VARLENA, VectorPrinters::vector);
+    add("vector:halfvec_out", VARLENA, VectorPrinters::halfVector);
+    add("vector:sparsevec_out", VARLENA, VectorPrinters::sparseVector);
+    add("postgis-3:LWGEOM_out", VARLENA, PostgisPrinter::print);
+    add("postgis-3:geography_out", VARLENA, PostgisPrinter::print);
   }
 
   private OutputFunctions() {}

@@ -82,7 +82,7 @@ public final class RowPrinter {
         printStored(column.type(), tuple.data(), toast, mayBeUnchanged);
       } else if (tuple.predates(i) && column.missingValue().isPresent()) {
         int start = text.put('t').beginCounted();
-        column.type().printMissingValue(column.missingValue().get(), text);
+        column.missingValue().get().print(column.type(), decompressor, text);
         text.endCounted(start);
       } else {
         text.put('n');

@@ -61,7 +61,7 @@ public final class StoredType {
    *
    * @param outputFunction the name of that function inside the server. An extension's type may use
    *     one too, as {@code citext} uses {@code textout}. A function in a library is named as {@code
-   *     $libdir/hstore:hstore_out}.
+   *     hstore:hstore_out}.
    */
   public static StoredType base(Storage storage, String outputFunction, int majorVersion) {
     return OutputFunctions.printer(outputFunction, storage.length(), majorVersion)
@@ -80,7 +80,7 @@ public final class StoredType {
           byte[] label = encoded.get(value.int32());
           if (label == null) {
             throw new UndecodableWalException(
-                Reason.STALE_LAYOUTS, "the enum " + storage.name() + " has an unknown label");
+                Reason.UNKNOWN_CATALOGS, "the enum " + storage.name() + " has an unknown label");
           }
           out.put(label, 0, label.length);
         });
@@ -126,6 +126,11 @@ public final class StoredType {
     return textSource != TextSource.UNKNOWN;
   }
 
+  /** Whether the same bytes always have the same text. */
+  public boolean printsWithoutCatalogs() {
+    return textSource == TextSource.BYTES;
+  }
+
   int length() {
     return storage.length();
   }
@@ -140,9 +145,13 @@ public final class StoredType {
 
   /** Prints the value that is stored in line at the position of {@code in}, and moves past it. */
   void printNext(DatumReader in, Decompressor decompressor, TextBuffer out) {
+    print(takeNext(in, decompressor), decompressor, out);
+  }
+
+  DatumReader takeNext(DatumReader in, Decompressor decompressor) {
     boolean compressed = in.isAtCompressed(this);
     DatumReader value = in.takeValue(this);
-    print(compressed ? decompressor.decompress(value) : value, decompressor, out);
+    return compressed ? decompressor.decompress(value) : value;
   }
 
   void print(DatumReader value, Decompressor decompressor, TextBuffer out) {
@@ -150,19 +159,5 @@ public final class StoredType {
     if (value.remaining() > 0) {
       throw malformed("a value of type " + name() + " has more bytes than it accounts for");
     }
-  }
-
-  /**
-   * Prints the text that the server gave for {@code attmissingval}. An output function reads the
-   * latest catalogs, and not the layouts' snapshot, so that text is used only if it needs none.
-   */
-  void printMissingValue(String text, TextBuffer out) {
-    if (textSource != TextSource.BYTES) {
-      throw new UndecodableWalException(
-          Reason.UNSUPPORTED_TYPE,
-          "a row is older than a column of type " + name() + ", whose default cannot be printed");
-    }
-    byte[] encoded = text.getBytes(UTF_8);
-    out.put(encoded, 0, encoded.length);
   }
 }

@@ -14,14 +14,9 @@ public record TableLayout(
     int oid,
     String schema,
     String name,
-    RelationFile file,
-    Optional<ToastTable> toast,
     char replicaIdentity,
     List<ColumnLayout> columns,
     Optional<String> obstacle) {
-
-  /** The table that holds the values which are stored out of line. */
-  public record ToastTable(int oid, RelationFile file) {}
 
   /** Whether {@code pgoutput} tags an old row with 'O' (the whole row) instead of 'K' (the key). */
   public boolean hasFullIdentity() {

@@ -19,8 +19,8 @@ public final class UndecodableWalException extends RuntimeException {
     MALFORMED_WAL,
     /** A row does not fit its table's layout, or a value does not fit its type. */
     MALFORMED_ROW,
-    /** The catalogs may have changed since the layouts were read. */
-    STALE_LAYOUTS,
+    /** The catalogs are not known as they were at this position. */
+    UNKNOWN_CATALOGS,
     /** A row or a transaction needs more memory than the decoder may use. */
     TOO_LARGE
   }

@@ -259,14 +259,6 @@ class RowPrinterTest {
   }
 
   private static TableLayout table(StoredType type) {
-    return new TableLayout(
-        1,
-        "public",
-        "t",
-        new RelationFile(1, 1),
-        Optional.empty(),
-        'f',
-        columns(type),
-        Optional.empty());
+    return new TableLayout(1, "public", "t", 'f', columns(type), Optional.empty());
   }
 }

@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.handover.DecoderStatus;
-import tidemark.core.handover.LayoutDigest;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.task.Signal;
 
@@ -24,7 +23,6 @@ public final class CaptureWarnings {
    * @param resync the progress of the tables that are being resynced
    * @param copying present while the obstacle is the initial sync
    * @param decoding which decoder is at work; the next leader reads it for a failed audit
-   * @param layouts for the next leader's physical decoder; null if there is none
    * @param sequences the warnings of sequences that a promotion could not set
    */
   public record Messages(
@@ -33,10 +31,9 @@ public final class CaptureWarnings {
       String resync,
       SyncProgress copying,
       DecoderStatus decoding,
-      LayoutDigest layouts,
       List<String> sequences) {
     public static final Messages BLANK =
-        new Messages("", "", "", null, DecoderStatus.NOT_ENABLED, null, List.of());
+        new Messages("", "", "", null, DecoderStatus.NOT_ENABLED, List.of());
 
     public Messages {
       decoding = decoding == null ? DecoderStatus.NOT_ENABLED : decoding;
@@ -74,14 +71,7 @@ public final class CaptureWarnings {
   public synchronized void obstacle(String text) {
     page.updateAndGet(
         now ->
-            new Messages(
-                text,
-                now.warning(),
-                now.resync(),
-                null,
-                now.decoding(),
-                now.layouts(),
-                now.sequences()));
+            new Messages(text, now.warning(), now.resync(), null, now.decoding(), now.sequences()));
     changed.raise();
   }
 
@@ -120,7 +110,6 @@ public final class CaptureWarnings {
                 now.resync(),
                 progress,
                 now.decoding(),
-                now.layouts(),
                 now.sequences()));
     changed.raise();
   }
@@ -141,7 +130,6 @@ public final class CaptureWarnings {
                 now.resync(),
                 now.copying(),
                 now.decoding(),
-                now.layouts(),
                 now.sequences()));
     changed.raise();
   }
@@ -155,7 +143,6 @@ public final class CaptureWarnings {
                 text,
                 now.copying(),
                 now.decoding(),
-                now.layouts(),
                 now.sequences()));
     changed.raise();
   }
@@ -165,17 +152,11 @@ public final class CaptureWarnings {
     page.updateAndGet(
         now ->
             new Messages(
-                now.obstacle(),
-                now.warning(),
-                now.resync(),
-                now.copying(),
-                now.decoding(),
-                now.layouts(),
-                texts));
+                now.obstacle(), now.warning(), now.resync(), now.copying(), now.decoding(), texts));
     changed.raise();
   }
 
-  public void decoding(DecoderStatus status, Optional<LayoutDigest> layouts) {
+  public void decoding(DecoderStatus status) {
     page.updateAndGet(
         now ->
             new Messages(
@@ -184,7 +165,6 @@ public final class CaptureWarnings {
                 now.resync(),
                 now.copying(),
                 status,
-                layouts.orElse(null),
                 now.sequences()));
     changed.raise();
   }

@@ -37,6 +37,7 @@ import tidemark.node.io.sequence.SequenceWatch;
 import tidemark.node.io.source.DecoderSwitch;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.physical.PhysicalDecoding;
+import tidemark.node.io.source.physical.StoredCatalogs;
 
 /**
  * Waits to be elected capture leader of its capture partition, and then makes one attempt after
@@ -121,7 +122,7 @@ public final class CaptureRole {
     CaptureWarnings.Messages earlier = CaptureWarnings.read(zooKeeper);
     return Optional.of(
         new PhysicalDecoding(
-            earlier.decoding(), Optional.ofNullable(earlier.layouts()), warnings::decoding));
+            earlier.decoding(), self.dataDir().resolve(StoredCatalogs.FOLDER), warnings::decoding));
   }
 
   /** One attempt, which runs until something in its scope fails. */

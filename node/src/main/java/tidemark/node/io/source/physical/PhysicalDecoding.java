@@ -1,13 +1,13 @@
 package tidemark.node.io.source.physical;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.handover.HandoverPolicy;
-import tidemark.core.handover.LayoutDigest;
 import tidemark.core.log.Lsn;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.task.Scope;
@@ -31,23 +31,20 @@ public final class PhysicalDecoding implements DecoderSwitch {
 
   private final HandoverPolicy policy = new HandoverPolicy(LONGEST_PAUSE);
   private final RateLimitedLog obstacles = new RateLimitedLog(LOG);
-  private final BiConsumer<DecoderStatus, Optional<LayoutDigest>> observer;
-  private Optional<LayoutDigest> layouts;
+  private final Consumer<DecoderStatus> observer;
+  private final Path catalogFolder;
 
   /**
    * Reports the first status at once.
    *
    * @param earlier what the previous leader reported, since a failed audit must not be forgotten
-   * @param observer is told each new status with the latest digest of the layouts, and must not
-   *     block
+   * @param catalogFolder for the {@link StoredCatalogs}
+   * @param observer is told each new status, and must not block
    */
   public PhysicalDecoding(
-      DecoderStatus earlier,
-      Optional<LayoutDigest> earlierLayouts,
-      BiConsumer<DecoderStatus, Optional<LayoutDigest>> observer) {
+      DecoderStatus earlier, Path catalogFolder, Consumer<DecoderStatus> observer) {
     this.observer = observer;
-    layouts = earlierLayouts;
-    earlierLayouts.ifPresent(policy::remember);
+    this.catalogFolder = catalogFolder;
     if (!earlier.mismatch().isEmpty()) {
       policy.turnOff(earlier.mismatch());
     }
@@ -93,10 +90,8 @@ public final class PhysicalDecoding implements DecoderSwitch {
     report();
   }
 
-  synchronized void remember(LayoutDigest digest) {
-    layouts = Optional.of(digest);
-    policy.remember(digest);
-    report();
+  Path catalogFolder() {
+    return catalogFolder;
   }
 
   synchronized void audited(int transactions) {
@@ -111,6 +106,6 @@ public final class PhysicalDecoding implements DecoderSwitch {
   }
 
   private void report() {
-    observer.accept(policy.status(), layouts);
+    observer.accept(policy.status());
   }
 }

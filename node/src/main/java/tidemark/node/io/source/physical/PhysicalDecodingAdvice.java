@@ -34,7 +34,7 @@ public final class PhysicalDecodingAdvice {
 
   private static Optional<String> obstacle(Session session) throws SQLException {
     try {
-      LayoutReader.checkServer(session);
+      CatalogReader.checkServer(session);
       SlotAdvancer.checkPossible(session);
       return Optional.empty();
     } catch (UndecodableWalException e) {

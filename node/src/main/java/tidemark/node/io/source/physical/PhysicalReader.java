@@ -2,21 +2,23 @@ package tidemark.node.io.source.physical;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Invariant;
 import tidemark.core.handover.HandoverPolicy;
-import tidemark.core.handover.LayoutDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
+import tidemark.core.wal.CatalogFollower;
 import tidemark.core.wal.PendingEvent;
 import tidemark.core.wal.WalDecoder;
-import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.catalog.CatalogSnapshot;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -27,7 +29,7 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**
- * One try of the physical decoder, on a thread of its own. It reads the layouts, streams the WAL
+ * One try of the physical decoder, on a thread of its own. It gets the catalogs, streams the WAL
  * from the slot's {@code restart_lsn}, and queues the decoded events until it fails. It begins
  * while the walsender is still at work, so capture does not wait for it to catch up.
  */
@@ -39,14 +41,14 @@ final class PhysicalReader {
   private static final int LARGEST_ROW_BYTES =
       (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  /** A walsender that keeps up reaches the layouts' snapshot well within this time. */
+  /** A walsender that keeps up reaches the catalogs' snapshot well within this time. */
   private static final Duration WALSENDER_TIMEOUT = Duration.ofMillis(200);
 
   /** A standby that is silent for longer is the walsender's business. */
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(5);
 
-  /** How long a schema change may be in the WAL without being readable in the catalogs. */
-  private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(2);
+  /** How long it tries to read catalogs that are locked. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long STANDBY_POLL_NANOS = 500_000;
@@ -59,18 +61,14 @@ final class PhysicalReader {
 
   private record SlotPosition(Lsn restart, Lsn confirmed) {}
 
-  /** The layouts with this digest were right between two LSNs. */
-  private record LayoutSpan(String sha256, Lsn from, Lsn to) {}
-
   private final Scope scope;
   private final SlotAccess access;
-  private final Optional<LayoutDigest> earlierLayouts;
+  private final StoredCatalogs stored;
   private final EventQueue queue = new EventQueue();
   private final EventQueue.Taker taker = queue.new Taker(LARGEST_ROW_BYTES);
   private volatile Lsn walsenderPosition;
   private volatile Optional<HandoverPolicy.Candidate> progress = Optional.empty();
   private volatile Optional<PhysicalFailure> failure = Optional.empty();
-  private volatile LayoutSpan layoutSpan = new LayoutSpan("", Lsn.MAX, Lsn.ZERO);
   private volatile long readUpTo;
   private volatile boolean atWork;
 
@@ -79,18 +77,16 @@ final class PhysicalReader {
 
   // For the reader's own thread.
   private Session session;
-  private String layoutsSha256;
+  private CatalogFollower catalogs;
+  private Lsn readFrom;
   private StandbyLimit standbys;
   private PhysicalWalStream wal;
   private Lsn deliverAfter = Lsn.MAX;
   private Lsn decoded = Lsn.ZERO;
 
   private PhysicalReader(
-      Scope scope,
-      SlotAccess access,
-      Lsn walsenderPosition,
-      Optional<LayoutDigest> earlierLayouts) {
-    this.earlierLayouts = earlierLayouts;
+      Scope scope, SlotAccess access, Lsn walsenderPosition, Path catalogFolder) {
+    stored = scope.own(new StoredCatalogs(catalogFolder));
     this.scope = scope;
     this.access = access;
     this.walsenderPosition = walsenderPosition;
@@ -102,8 +98,9 @@ final class PhysicalReader {
       SlotAccess access,
       Source.Stream walsender,
       Lsn delivered,
-      HandoverPolicy.NextTry due) {
-    PhysicalReader reader = new PhysicalReader(scope, access, delivered, due.earlierLayouts());
+      HandoverPolicy.NextTry due,
+      Path catalogFolder) {
+    PhysicalReader reader = new PhysicalReader(scope, access, delivered, catalogFolder);
     scope.spawn(
         "physical decoder",
         () -> {
@@ -146,76 +143,100 @@ final class PhysicalReader {
   }
 
   private void decode() throws SQLException, InterruptedException {
-    session = access.open(scope, "layouts");
+    session = access.open(scope, "catalogs");
     SlotPosition slot = slotPosition(); // Before the new walsender has moved it.
     SlotAdvancer.checkPossible(session);
-    SourceLayouts layouts = readLayouts();
-    standbys = new StandbyLimit(session, access.slot(), layouts.server().majorVersion());
-    Optional<LayoutDigest> same = earlierLayoutsIfSame(slot);
-    if (same.isPresent()) {
-      deliverAfter = walsenderPosition;
-    } else {
-      deliverAfter = chooseStart(layouts);
-      slot = slotPosition();
+    CatalogReader.checkServer(session);
+    if (!resumeCatalogs(slot)) {
+      readCatalogs();
     }
-    // The slot retains the WAL only of transactions that commit after its confirmed flush LSN.
-    deliverAfter = deliverAfter.max(slot.confirmed());
+    standbys = new StandbyLimit(session, access.slot(), catalogs.server().majorVersion());
     WalDecoder decoder =
-        new WalDecoder(layouts, new Lz4Blocks(), slot.restart(), deliverAfter, LARGEST_ROW_BYTES);
-    same.ifPresent(digest -> decoder.requireUnchangedAfter(digest.at()));
+        new WalDecoder(catalogs, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
     stream(
         scope,
-        slot.restart(),
+        readFrom,
         Lsn.MAX,
         (lsn, bytes, from, to) -> {
           decoder.feed(lsn, bytes, from, to);
           drain(decoder);
           decoded = new Lsn(lsn + to - from);
-          layoutSpan =
-              new LayoutSpan(layoutsSha256, decoder.layoutsHoldSince(), decoder.decodedUpTo());
           publishProgress(false);
+          shortenStoredCatalogs();
         });
   }
 
-  private Optional<LayoutDigest> earlierLayoutsIfSame(SlotPosition slot) {
-    return earlierLayouts.filter(
-        digest -> digest.matches(layoutsSha256, slot.restart(), walsenderPosition));
+  /** Returns whether the stored catalogs are of use. */
+  private boolean resumeCatalogs(SlotPosition slot) {
+    startAt(slot, walsenderPosition);
+    catalogs = stored.resume(publications(), readFrom, deliverAfter).orElse(null);
+    return catalogs != null;
+  }
+
+  /** Also has the source flush its WAL up to their snapshot, which both decoders have to reach. */
+  private void readCatalogs() throws SQLException, InterruptedException {
+    CatalogSnapshot snapshot = readCatalogsWhenUnlocked();
+    try {
+      session.call(FORCE_WAL_FLUSH, snapshot.readAt().toString());
+    } catch (SQLException e) {
+      if (!Database.isDenied(e)) {
+        throw e;
+      }
+      // Our role may not write logical messages. The next commit will do as well.
+    }
+    Lsn holdSince = chooseStart(snapshot);
+    startAt(slotPosition(), holdSince);
+    catalogs = stored.begin(snapshot, readFrom);
+  }
+
+  /** The slot retains the WAL only of transactions that commit after its confirmed flush LSN. */
+  private void startAt(SlotPosition slot, Lsn wanted) {
+    readFrom = slot.restart();
+    deliverAfter = wanted.max(slot.confirmed());
+  }
+
+  private void shortenStoredCatalogs() throws SQLException {
+    Optional<CatalogSnapshot> present = stored.isLong() ? catalogs.beginNewLog() : Optional.empty();
+    if (present.isPresent()) {
+      stored.shorten(present.get(), slotPosition().restart());
+    }
   }
 
   /**
-   * The layouts hold from their snapshot on. If the walsender is far from there, a scan of the WAL
-   * shows since when they have held, so that the physical decoder can work off the backlog.
+   * The catalogs are known from their snapshot on. If the walsender is far from there, a scan of
+   * the WAL shows since when they have held, so that the physical decoder can work off the backlog.
    */
-  private Lsn chooseStart(SourceLayouts layouts) throws SQLException, InterruptedException {
+  private Lsn chooseStart(CatalogSnapshot snapshot) throws SQLException, InterruptedException {
     long began = System.nanoTime();
-    while (!walsenderPosition.covers(layouts.readAt())) {
+    while (!walsenderPosition.covers(snapshot.readAt())) {
       if (hasPassed(WALSENDER_TIMEOUT, began)) {
-        return scanForLastLayoutChange(layouts).max(walsenderPosition);
+        return scanForLastSchemaChange(snapshot).max(walsenderPosition);
       }
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
-    return layouts.readAt();
+    return snapshot.readAt();
   }
 
-  private Lsn scanForLastLayoutChange(SourceLayouts layouts)
+  private Lsn scanForLastSchemaChange(CatalogSnapshot snapshot)
       throws SQLException, InterruptedException {
     SlotPosition slot = slotPosition();
     LOG.info(
         "scanning {} MB of WAL for schema changes",
-        (layouts.readAt().bits() - slot.restart().bits()) >> 20);
+        (snapshot.readAt().bits() - slot.restart().bits()) >> 20);
+    CatalogFollower scanned = CatalogReader.follow(snapshot);
     WalDecoder decoder =
-        WalDecoder.forScan(layouts, new Lz4Blocks(), slot.restart(), LARGEST_ROW_BYTES);
+        WalDecoder.forScan(scanned, new Lz4Blocks(), slot.restart(), LARGEST_ROW_BYTES);
     try (Scope scanning = scope.own(new Scope())) {
       stream(
           scanning,
           slot.restart(),
-          layouts.readAt(),
+          snapshot.readAt(),
           (lsn, bytes, from, to) -> {
             decoder.feed(lsn, bytes, from, to);
             Invariant.check(decoder.poll() == null, "a scan has no output");
           });
     }
-    return decoder.lastLayoutChange();
+    return scanned.holdSince();
   }
 
   /** Passes on the WAL between two LSNs, as soon as the source's standbys have it. */
@@ -259,22 +280,22 @@ final class PhysicalReader {
 
   /** Queues all that the decoder can make of the WAL so far, and then its position. */
   private void drain(WalDecoder decoder) throws SQLException, InterruptedException {
-    while (true) {
-      try {
-        for (PendingEvent event = decoder.pollUnprinted();
-            event != null;
-            event = decoder.pollUnprinted()) {
-          if (queue.add(event)) {
-            flush();
-          }
+    try {
+      for (PendingEvent event = decoder.pollUnprinted();
+          event != null;
+          event = decoder.pollUnprinted()) {
+        if (queue.add(event)) {
+          flush();
         }
-        queuePosition(decoder);
-        return;
-      } catch (UndecodableWalException doubt) {
-        queuePosition(decoder);
-        resume(decoder, doubt);
       }
+    } catch (UndecodableWalException doubt) {
+      if (doubt.reason() != UndecodableWalException.Reason.TOO_LARGE) {
+        stored.discard(); // They may be the cause.
+      }
+      queuePosition(decoder);
+      throw doubt;
     }
+    queuePosition(decoder);
   }
 
   private void queuePosition(WalDecoder decoder) throws SQLException, InterruptedException {
@@ -294,46 +315,16 @@ final class PhysicalReader {
     }
   }
 
-  /** Goes on after a schema change with new layouts if the decoder can; otherwise throws. */
-  private void resume(WalDecoder decoder, UndecodableWalException doubt)
-      throws SQLException, InterruptedException {
-    if (!decoder.canResume()) {
-      throw doubt;
-    }
-    long began = System.nanoTime();
-    while (!decoder.resume(readLayouts())) {
-      if (hasPassed(VISIBILITY_TIMEOUT, began)) {
-        throw doubt;
-      }
-      wal.heartbeat();
-      Thread.sleep(1 + (System.nanoTime() - began) / 4_000_000);
-    }
-    LOG.debug(
-        "read new layouts in {} ms. {}", (System.nanoTime() - began) / 1_000_000, doubt.detail());
+  private List<String> publications() {
+    return SourceObjects.publications(access.slot());
   }
 
-  /** Also has the source flush its WAL up to their snapshot, which both decoders have to reach. */
-  private SourceLayouts readLayouts() throws SQLException, InterruptedException {
-    LayoutReader.Reading reading = readLayoutsWhenUnlocked();
-    SourceLayouts layouts = reading.layouts();
-    layoutsSha256 = reading.sha256();
-    try {
-      session.call(FORCE_WAL_FLUSH, layouts.readAt().toString());
-    } catch (SQLException e) {
-      if (!Database.isDenied(e)) {
-        throw e;
-      }
-      // Our role may not write logical messages. The next commit will do as well.
-    }
-    return layouts;
-  }
-
-  private LayoutReader.Reading readLayoutsWhenUnlocked() throws SQLException, InterruptedException {
+  private CatalogSnapshot readCatalogsWhenUnlocked() throws SQLException, InterruptedException {
     for (long began = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL.toMillis())) {
       try {
-        return LayoutReader.read(session, SourceObjects.publications(access.slot()));
+        return CatalogReader.read(session, publications());
       } catch (SQLException e) {
-        if (!Database.isLockWait(e) || hasPassed(VISIBILITY_TIMEOUT, began)) {
+        if (!Database.isLockWait(e) || hasPassed(LOCK_TIMEOUT, began)) {
           throw e;
         }
       }
@@ -375,14 +366,6 @@ final class PhysicalReader {
   /** How much of the WAL it has given to a decoder. */
   Lsn readUpTo() {
     return new Lsn(readUpTo);
-  }
-
-  /** What the layouts were at this LSN, if that is known. */
-  Optional<LayoutDigest> layoutsAt(Lsn lsn) {
-    LayoutSpan span = layoutSpan;
-    return lsn.covers(span.from()) && span.to().covers(lsn)
-        ? Optional.of(new LayoutDigest(lsn.bits(), span.sha256()))
-        : Optional.empty();
   }
 
   /** Empty until the first WAL has been decoded. */

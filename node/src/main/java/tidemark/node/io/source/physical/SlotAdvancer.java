@@ -43,7 +43,6 @@ final class SlotAdvancer {
 
   private final SlotAccess access;
   private final PhysicalDecoding decoding;
-  private final PhysicalReader reader;
   private final SampleAudit audit = new SampleAudit();
   private final BlockingQueue<PhysicalFailure> failure = new ArrayBlockingQueue<>(1);
   private volatile boolean mustStopDecoding;
@@ -53,8 +52,7 @@ final class SlotAdvancer {
   private Lsn advanced = Lsn.ZERO;
   private long advancedNanos = System.nanoTime();
 
-  SlotAdvancer(SlotAccess access, PhysicalDecoding decoding, PhysicalReader reader, Lsn released) {
-    this.reader = reader;
+  SlotAdvancer(SlotAccess access, PhysicalDecoding decoding, Lsn released) {
     this.access = access;
     this.decoding = decoding;
     this.released = released;
@@ -95,7 +93,6 @@ final class SlotAdvancer {
       Thread.sleep(pause.toMillis());
       try {
         Lsn target = released;
-        reader.layoutsAt(target).ifPresent(decoding::remember);
         Optional<AuditSample> sample = audit.sampleBelow(target);
         if (sample.isPresent() && !audit.dropIfCostly(session, access.slot(), sample.get())) {
           advance(session, sample.get().after());

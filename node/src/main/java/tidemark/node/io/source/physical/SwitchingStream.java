@@ -117,7 +117,7 @@ final class SwitchingStream implements Source.Stream {
     physical.tookOver();
     rollbacks.addAll(splice.cut());
     walsenderScope.renew();
-    SlotAdvancer slot = new SlotAdvancer(access, decoding, physical, released);
+    SlotAdvancer slot = new SlotAdvancer(access, decoding, released);
     Scope scope = physicalScope.current();
     scope.spawn("advancing the slot", () -> slot.run(scope));
     advancer = Optional.of(slot);
@@ -140,7 +140,15 @@ final class SwitchingStream implements Source.Stream {
     reader =
         decoding
             .walsenderStarted()
-            .map(next -> PhysicalReader.start(scope, access, walsender, splice.delivered(), next));
+            .map(
+                next ->
+                    PhysicalReader.start(
+                        scope,
+                        access,
+                        walsender,
+                        splice.delivered(),
+                        next,
+                        decoding.catalogFolder()));
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.wal.tuple.ColumnLayout;
-import tidemark.core.wal.tuple.RelationFile;
 import tidemark.core.wal.tuple.RowPrinter;
 import tidemark.core.wal.tuple.StoredType;
 import tidemark.core.wal.tuple.TableLayout;
@@ -37,8 +36,6 @@ class Lz4BlocksTest {
           1,
           "public",
           "notes",
-          new RelationFile(1, 1),
-          Optional.empty(),
           'f',
           List.of(new ColumnLayout("body", 25, -1, TYPE, true, true, Optional.empty())),
           Optional.empty());

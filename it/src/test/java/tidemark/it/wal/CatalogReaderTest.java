@@ -13,10 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidemark.core.wal.tuple.ColumnLayout;
+import tidemark.core.wal.catalog.Catalog;
+import tidemark.core.wal.catalog.CatalogSnapshot;
 import tidemark.core.wal.tuple.RelationFile;
-import tidemark.core.wal.tuple.SourceLayouts;
-import tidemark.core.wal.tuple.TableLayout;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 import tidemark.it.fixture.Servers;
@@ -25,10 +24,12 @@ import tidemark.lab.rig.Postgres;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.source.physical.LayoutReader;
+import tidemark.node.io.source.physical.CatalogReader;
 
-/** The layouts are those of one snapshot, and reading them needs no privilege and blocks no one. */
-class LayoutReaderTest {
+/**
+ * The catalogs are those of one snapshot, and reading them needs no privilege and blocks no one.
+ */
+class CatalogReaderTest {
   private static final List<String> PUBLICATIONS = List.of("first", "second");
   private static final AtomicInteger DATABASES = new AtomicInteger();
   private static Postgres server;
@@ -75,17 +76,13 @@ class LayoutReaderTest {
     int xid = (int) user.number("SELECT pg_current_xact_id()");
     database.execute("SELECT pg_current_xact_id()"); // A later transaction ends first.
 
-    SourceLayouts before = LayoutReader.read(reader, PUBLICATIONS).layouts();
+    CatalogSnapshot before = CatalogReader.read(reader, PUBLICATIONS);
     user.execute("COMMIT");
-    SourceLayouts after = LayoutReader.read(reader, PUBLICATIONS).layouts();
+    CatalogSnapshot after = CatalogReader.read(reader, PUBLICATIONS);
 
-    assertThat(before.snapshot().sees(xid)).isFalse();
-    assertThat(table(before).columns())
-        .extracting(ColumnLayout::name)
-        .containsExactly("id", "pair");
-    assertThat(after.snapshot().sees(xid)).isTrue();
-    assertThat(table(after).columns()).hasSize(3);
-    assertThat(table(after).file()).isNotEqualTo(table(before).file());
+    assertThat(before.visibility().sees(xid)).isFalse();
+    assertThat(after.visibility().sees(xid)).isTrue();
+    assertThat(attributes(after)).isEqualTo(attributes(before) + 1);
     assertThat(after.readAt()).isGreaterThan(before.readAt());
   }
 
@@ -94,39 +91,36 @@ class LayoutReaderTest {
     Session user = open(database);
     user.execute("BEGIN; LOCK pg_enum");
 
-    assertThatThrownBy(() -> LayoutReader.read(reader, PUBLICATIONS))
+    assertThatThrownBy(() -> CatalogReader.read(reader, PUBLICATIONS))
         .hasFieldOrPropertyWithValue("SQLState", "55P03");
     user.execute("COMMIT");
 
-    assertThat(LayoutReader.read(reader, PUBLICATIONS).layouts().tables()).hasSize(1);
+    assertThat(CatalogReader.read(reader, PUBLICATIONS).tables()).hasSameSizeAs(Catalog.values());
     assertThat(database.rows("SELECT mode FROM pg_locks WHERE pid = " + reader.backendPid()))
         .isEmpty();
     assertThat(reader.texts("SELECT name FROM pg_cursors WHERE is_holdable")).isEmpty();
   }
 
   @Test
-  void filesAreFoundInOtherTablespacesAndAfterRewrites() throws SQLException {
-    database.execute(
-        "SET allow_in_place_tablespaces = on",
-        "CREATE TABLESPACE elsewhere LOCATION ''",
-        "ALTER TABLE t SET TABLESPACE elsewhere",
-        "VACUUM FULL pg_class, pg_attribute, pg_enum");
+  void filesAreFoundAfterRewrites() throws SQLException {
+    database.execute("VACUUM FULL pg_class, pg_attribute, pg_enum");
 
-    SourceLayouts layouts = LayoutReader.read(reader, PUBLICATIONS).layouts();
-
-    TableLayout.ToastTable toast = table(layouts).toast().orElseThrow();
-    assertThat(relationIn(table(layouts).file())).isEqualTo(table(layouts).oid());
-    assertThat(relationIn(toast.file())).isEqualTo(toast.oid());
-    assertThat(layouts.catalogs())
-        .hasSize(7)
-        .allSatisfy(catalog -> assertThat(relationIn(catalog.file())).isEqualTo(catalog.oid()));
+    assertThat(CatalogReader.read(reader, PUBLICATIONS).tables())
+        .allSatisfy(
+            table ->
+                assertThat(relationIn(table.file())).isEqualTo(table.columns().catalog().oid()));
   }
 
   @Test
-  void theRelationsOfNestedCompositesAreWatched() throws SQLException {
-    assertThat(LayoutReader.read(reader, PUBLICATIONS).layouts().rowTypeRelations())
-        .map(oid -> database.value("SELECT " + oid + "::regclass"))
-        .containsExactlyInAnyOrder("inner_pair", "outer_pair");
+  void aServerThatPrintsOtherwiseIsRefused() throws SQLException {
+    database.execute(
+        "CREATE SCHEMA hidden; CREATE EXTENSION hstore SCHEMA hidden; CREATE EXTENSION ltree");
+    CatalogReader.checkServer(reader);
+    reader.execute("SET IntervalStyle = iso_8601");
+
+    assertThatThrownBy(() -> CatalogReader.checkServer(reader))
+        .hasFieldOrPropertyWithValue("reason", Reason.UNSUPPORTED_SERVER)
+        .hasMessageContaining("prints the type interval");
   }
 
   @ParameterizedTest
@@ -141,20 +135,8 @@ class LayoutReaderTest {
   void aPublicationThatDoesNotSendExactlyItsListedTablesIsRefused(String change) {
     database.execute(change);
 
-    assertThatThrownBy(() -> LayoutReader.read(reader, PUBLICATIONS))
+    assertThatThrownBy(() -> CatalogReader.follow(CatalogReader.read(reader, PUBLICATIONS)))
         .hasFieldOrPropertyWithValue("reason", Reason.UNSUPPORTED_TABLE);
-  }
-
-  /** Only PostgreSQL 15 can do this, and it keeps the view in the publication. */
-  @Test
-  void aPublishedTableThatBecameAViewIsLeftOut() throws SQLException {
-    Database old = Servers.newDatabase(Postgres.Version.V15);
-    old.execute(
-        "CREATE TABLE t (id int); CREATE TABLE viewed (id int)",
-        "CREATE PUBLICATION first FOR TABLE t; CREATE PUBLICATION second FOR TABLE viewed",
-        "CREATE RULE \"_RETURN\" AS ON SELECT TO viewed DO INSTEAD SELECT 1 AS id");
-
-    assertThat(table(LayoutReader.read(open(old), PUBLICATIONS).layouts()).name()).isEqualTo("t");
   }
 
   @Test
@@ -162,15 +144,14 @@ class LayoutReaderTest {
     database.execute("CREATE DATABASE latin TEMPLATE template0 ENCODING 'LATIN1'");
     Session latin = open(server.database("latin"));
 
-    assertThatThrownBy(() -> LayoutReader.read(latin, PUBLICATIONS))
+    assertThatThrownBy(() -> CatalogReader.checkServer(latin))
         .isInstanceOf(UndecodableWalException.class)
         .hasFieldOrPropertyWithValue("reason", Reason.UNSUPPORTED_SERVER)
         .hasMessageContaining("LATIN1");
   }
 
-  private static TableLayout table(SourceLayouts layouts) {
-    assertThat(layouts.tables()).hasSize(1);
-    return layouts.tables().get(0);
+  private static int attributes(CatalogSnapshot snapshot) {
+    return snapshot.rowsOf(Catalog.ATTRIBUTE).size();
   }
 
   private int relationIn(RelationFile file) {

@@ -1,0 +1,170 @@
+package tidemark.core.wal.catalog;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tidemark.core.wal.catalog.CatalogSnapshot.Server;
+import tidemark.core.wal.tuple.RelationFile;
+import tidemark.core.wal.tuple.TableLayout;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/**
+ * The published tables as one transaction sees them at the record that was followed last. A table
+ * has the same {@link TableLayout} object until a row changes that it was made from.
+ */
+public final class Layouts {
+  private static final int HEAP_ACCESS_METHOD = 2;
+
+  /**
+   * What a file holds.
+   *
+   * @param table null unless it is a published table
+   * @param toast whether it is the TOAST table of one
+   */
+  public record Contents(TableLayout table, boolean toast) {
+    private static final Contents NOTHING_PUBLISHED = new Contents(null, false);
+  }
+
+  private record Publications(Set<Integer> oids, boolean storedGenerated) {}
+
+  final CatalogView view;
+  private final Server server;
+  private final List<String> publicationNames;
+  private final Types types;
+  private final CatalogView.Cache<List<String>, Publications> publications;
+  private final CatalogView.Cache<Integer, TableLayout> byOid;
+  private final CatalogView.Cache<RelationFile, Contents> byFile;
+
+  /** {@code committed} is null if the view is that of the committed rows. */
+  Layouts(CatalogView view, Server server, List<String> publicationNames, Layouts committed) {
+    this.view = view;
+    this.server = server;
+    this.publicationNames = publicationNames;
+    boolean shares = committed != null;
+    types = new Types(view, server.majorVersion(), shares ? committed.types : null);
+    publications = view.new Cache<>(this::publications, shares ? committed.publications : null);
+    byOid = view.new Cache<>(this::table, shares ? committed.byOid : null);
+    byFile = view.new Cache<>(this::contents, shares ? committed.byFile : null);
+  }
+
+  public Contents in(RelationFile file) {
+    return byFile.get(file);
+  }
+
+  /** Null unless this table is published. */
+  public TableLayout published(int oid) {
+    return byOid.get(oid);
+  }
+
+  /**
+   * Throws if one of these rows of {@code pg_publication_rel} publishes tables it does not name.
+   */
+  void requirePlainPublications(List<CatalogRow> memberships) {
+    Set<Integer> ours = publications.get(publicationNames).oids();
+    for (CatalogRow membership : memberships) {
+      if (ours.contains(membership.int32("prpubid"))
+          && view.where(Catalog.CLASS, "oid", membership.int32("prrelid")).stream()
+              .anyMatch(relation -> relation.character("relkind") == 'p')) {
+        throw alteredPublication();
+      }
+    }
+  }
+
+  private Contents contents(RelationFile file) {
+    for (CatalogRow relation : view.where(Catalog.CLASS, "relfilenode", file.filenode())) {
+      // A temporary relation may have the same number as another.
+      if (relation.character("relpersistence") != 't' && fileOf(relation).equals(file)) {
+        int oid = relation.int32("oid");
+        return new Contents(
+            published(oid),
+            view.where(Catalog.CLASS, "reltoastrelid", oid).stream()
+                .anyMatch(owner -> !memberships(owner.int32("oid")).isEmpty()));
+      }
+    }
+    return Contents.NOTHING_PUBLISHED;
+  }
+
+  private RelationFile fileOf(CatalogRow relation) {
+    return server.file(relation.int32("reltablespace"), relation.int32("relfilenode"));
+  }
+
+  private List<CatalogRow> memberships(int table) {
+    Set<Integer> ours = publications.get(publicationNames).oids();
+    List<CatalogRow> rows = view.where(Catalog.PUBLICATION_REL, "prrelid", table);
+    rows.removeIf(row -> !ours.contains(row.int32("prpubid")));
+    return rows;
+  }
+
+  private TableLayout table(int oid) {
+    List<CatalogRow> memberships = memberships(oid);
+    if (memberships.isEmpty()) {
+      return null;
+    }
+    CatalogRow relation = view.only(Catalog.CLASS, "oid", oid);
+    char identity = relation.character("relreplident");
+    Set<Integer> key = keyColumns(oid, identity);
+    return new TableLayout(
+        oid,
+        view.only(Catalog.NAMESPACE, "oid", relation.int32("relnamespace")).name("nspname"),
+        relation.name("relname"),
+        identity,
+        types.columns(
+            oid,
+            publications.get(publicationNames).storedGenerated() ? "s" : "",
+            number -> identity == 'f' || key.contains(number)),
+        obstacle(relation, memberships));
+  }
+
+  private static Optional<String> obstacle(CatalogRow relation, List<CatalogRow> memberships) {
+    if (relation.int32("relam") != HEAP_ACCESS_METHOD) {
+      return Optional.of("only the access method heap is supported");
+    }
+    return memberships.stream().allMatch(row -> row.isNull("prqual") && row.isNull("prattrs"))
+        ? Optional.empty()
+        : Optional.of("row filters and column lists are not supported");
+  }
+
+  /** The numbers of the columns in the index that is the table's replica identity. */
+  private Set<Integer> keyColumns(int table, char identity) {
+    Set<Integer> numbers = new HashSet<>();
+    for (CatalogRow index : view.where(Catalog.INDEX, "indrelid", table)) {
+      boolean isIdentity =
+          identity == 'd'
+              ? index.flag("indisprimary")
+              : identity == 'i' && index.flag("indisreplident");
+      if (isIdentity && index.flag("indisvalid") && index.flag("indimmediate")) {
+        for (int i = 0; i < index.int16("indnkeyatts"); i++) {
+          numbers.add(index.element("indkey", i));
+        }
+      }
+    }
+    return numbers;
+  }
+
+  /** Throws unless they send every change of the tables that they list, and nothing else. */
+  private Publications publications(List<String> names) {
+    Set<Integer> oids = new HashSet<>();
+    Set<Boolean> storedGenerated = new HashSet<>();
+    for (CatalogRow row : view.all(Catalog.PUBLICATION)) {
+      if (names.contains(row.name("pubname"))
+          && Stream.of("pubinsert", "pubupdate", "pubdelete", "pubtruncate").allMatch(row::flag)
+          && Stream.of("puballtables", "pubviaroot").noneMatch(row::flag)
+          && view.where(Catalog.PUBLICATION_NAMESPACE, "pnpubid", row.int32("oid")).isEmpty()) {
+        oids.add(row.int32("oid"));
+        storedGenerated.add(row.columns().has("pubgencols") && row.character("pubgencols") == 's');
+      }
+    }
+    if (oids.size() != names.size() || storedGenerated.size() > 1) {
+      throw alteredPublication();
+    }
+    return new Publications(oids, storedGenerated.contains(true));
+  }
+
+  private static UndecodableWalException alteredPublication() {
+    return new UndecodableWalException(
+        Reason.UNSUPPORTED_TABLE, "one of Tidemark's publications has been altered or dropped");
+  }
+}

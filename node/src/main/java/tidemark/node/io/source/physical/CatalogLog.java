@@ -1,0 +1,100 @@
+package tidemark.node.io.source.physical;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.commons.io.IOUtils;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.CorruptException;
+import tidemark.core.wal.FollowedRecord;
+import tidemark.core.wal.catalog.CatalogSnapshot;
+import tidemark.core.wal.catalog.CatalogSnapshotCodec;
+
+/**
+ * A file with a snapshot of the source's catalogs, and the records that were followed after it.
+ * Each entry has a length and a checksum. Nothing is synced, so the file ends at the first entry
+ * that is not whole.
+ */
+final class CatalogLog implements Closeable {
+  private final FileChannel file;
+
+  /** Opens it at its beginning, and creates it if necessary. */
+  CatalogLog(Path path) throws IOException {
+    file =
+        FileChannel.open(
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  void write(CatalogSnapshot snapshot) throws IOException {
+    ByteWriter entry = new ByteWriter(1 << 20);
+    CatalogSnapshotCodec.write(snapshot, entry);
+    writeEntry(entry);
+  }
+
+  void write(FollowedRecord record) throws IOException {
+    ByteWriter entry = new ByteWriter(record.bytes().length + 32);
+    writeEntry(
+        entry
+            .int64(record.start())
+            .int64(record.end())
+            .int32(record.topXid())
+            .block(record.bytes()));
+  }
+
+  Optional<CatalogSnapshot> readSnapshot() throws IOException {
+    return readEntry(CatalogSnapshotCodec::read);
+  }
+
+  Optional<FollowedRecord> readRecord() throws IOException {
+    return readEntry(in -> new FollowedRecord(in.int64(), in.int64(), in.int32(), in.block()));
+  }
+
+  long position() throws IOException {
+    return file.position();
+  }
+
+  /** Drops what follows the last entry that was read. */
+  void truncate() throws IOException {
+    file.truncate(file.position()).force(true);
+  }
+
+  private void writeEntry(ByteWriter entry) throws IOException {
+    byte[] bytes = entry.withChecksum();
+    ByteBuffer[] buffers = {
+      ByteBuffer.allocate(Integer.BYTES).putInt(0, bytes.length), ByteBuffer.wrap(bytes)
+    };
+    while (buffers[1].hasRemaining()) {
+      file.write(buffers);
+    }
+  }
+
+  private <T> Optional<T> readEntry(Function<ByteReader, T> parser) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
+    int length = IOUtils.read(file, header) < Integer.BYTES ? 0 : header.getInt(0);
+    if (length <= Integer.BYTES || length > file.size() - file.position()) {
+      return Optional.empty();
+    }
+    byte[] bytes = new byte[length];
+    IOUtils.readFully(file, ByteBuffer.wrap(bytes));
+    ByteReader in = new ByteReader("the stored catalogs", bytes);
+    try {
+      ByteReader check = in.duplicate();
+      check.skip(length - Integer.BYTES);
+      check.expectChecksum();
+      return Optional.of(parser.apply(in));
+    } catch (CorruptException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,229 @@
+package tidemark.node.io.source.physical;
+
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Lsn;
+import tidemark.core.wal.CatalogFollower;
+import tidemark.core.wal.FollowedRecord;
+import tidemark.core.wal.catalog.CatalogSnapshot;
+
+/**
+ * Keeps the followed catalogs in a folder, because a decoder that starts again needs them as they
+ * were at the slot's {@code restart_lsn}, and the source shows only the present. Each {@link
+ * CatalogLog} is named by the LSN from which it has all records.
+ *
+ * <p>They are only a cache. Without them, the walsender decodes a backlog up to its last DDL.
+ */
+public final class StoredCatalogs implements AutoCloseable {
+  /** Its name in a node's data directory. */
+  public static final String FOLDER = "source-catalogs";
+
+  private static final Logger LOG = LoggerFactory.getLogger(StoredCatalogs.class);
+
+  /** A new log begins when the records take this much, and more than the snapshot. */
+  private static final long USUAL_RECORD_BYTES = 16 << 20;
+
+  /** Reached only while a transaction with DDL stays open. Nothing more is stored then. */
+  private static final long MAX_LOG_BYTES = 512 << 20;
+
+  private static final int MAX_LOGS = 8;
+
+  @FunctionalInterface
+  private interface FileAction {
+    void run() throws IOException;
+  }
+
+  private final Path folder;
+  private final long usualRecordBytes;
+
+  /** Null while nothing is stored. */
+  private CatalogLog log;
+
+  private boolean closed;
+  private long snapshotBytes;
+  private long recordBytes;
+
+  /** The start of the last record that the log had when it was opened. */
+  private long storedUpTo;
+
+  public StoredCatalogs(Path folder) {
+    this(folder, USUAL_RECORD_BYTES);
+  }
+
+  public StoredCatalogs(Path folder, long usualRecordBytes) {
+    this.folder = folder;
+    this.usualRecordBytes = usualRecordBytes;
+  }
+
+  /**
+   * The catalogs as of {@code readFrom}, if they are stored and the WAL up to {@code deliverAfter}
+   * can show that they are this source's. What the follower then reads is stored too.
+   */
+  public synchronized Optional<CatalogFollower> resume(
+      List<String> publications, Lsn readFrom, Lsn deliverAfter) {
+    try {
+      NavigableMap<Lsn, Path> logs = logs();
+      Lsn begin = logs.floorKey(readFrom);
+      if (closed || begin == null) {
+        return Optional.empty();
+      }
+      log = new CatalogLog(logs.get(begin));
+      Optional<CatalogFollower> follower =
+          log.readSnapshot()
+              .filter(snapshot -> snapshot.publications().equals(publications))
+              .map(CatalogReader::follow);
+      snapshotBytes = log.position();
+      if (follower.isPresent() && replay(follower.get(), readFrom, deliverAfter)) {
+        delete(logs.tailMap(begin, false));
+        follower.get().logTo(this::append);
+        return follower;
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.info("the catalogs in {} are of no use: {}", folder, e.toString());
+    }
+    closeLog();
+    return Optional.empty();
+  }
+
+  /** Replaces all that is stored by a snapshot that will be followed from {@code readFrom} on. */
+  public synchronized CatalogFollower begin(CatalogSnapshot snapshot, Lsn readFrom) {
+    CatalogFollower follower = CatalogReader.follow(snapshot);
+    discard();
+    store(() -> beginLog(snapshot, readFrom));
+    follower.logTo(this::append);
+    return follower;
+  }
+
+  /** Whether to call {@link #shorten}. */
+  public synchronized boolean isLong() {
+    return recordBytes > Math.max(usualRecordBytes, snapshotBytes);
+  }
+
+  /** Begins a new log with this snapshot, and removes those that the slot has left behind. */
+  public synchronized void shorten(CatalogSnapshot snapshot, Lsn restart) {
+    recordBytes = 0;
+    store(
+        () -> {
+          NavigableMap<Lsn, Path> logs = logs();
+          Lsn needed = logs.floorKey(restart);
+          delete(logs.headMap(needed == null ? Lsn.ZERO : needed, false));
+          if (logs.size() >= MAX_LOGS) {
+            delete(logs.headMap(logs.firstKey(), true));
+          }
+          beginLog(snapshot, snapshot.readAt());
+        });
+  }
+
+  /** The next decoder will read the catalogs from the source. */
+  public synchronized void discard() {
+    closeLog();
+    store(() -> delete(logs()));
+  }
+
+  private boolean replay(CatalogFollower follower, Lsn readFrom, Lsn deliverAfter)
+      throws IOException {
+    boolean proven = false;
+    boolean expects = false;
+    storedUpTo = 0;
+    while (!proven || !expects) {
+      FollowedRecord record = log.readRecord().orElse(null);
+      if (record == null || record.start() > deliverAfter.bits()) {
+        return false;
+      } else if (record.start() < readFrom.bits()) {
+        follower.replay(record);
+      } else {
+        expects |= follower.expect(record);
+      }
+      proven |= record.isProof();
+      // A proof has the start of a record that may be logged after it.
+      storedUpTo = Math.max(storedUpTo, record.start() - (record.isProof() ? 1 : 0));
+    }
+    recordBytes = log.position() - snapshotBytes;
+    log.truncate(); // The rest may be of a history that the source has lost.
+    return true;
+  }
+
+  private void beginLog(CatalogSnapshot snapshot, Lsn begin) throws IOException {
+    closeLog();
+    Files.createDirectories(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path path = folder.resolve(HexFormat.of().toHexDigits(begin.bits()));
+    Files.deleteIfExists(path);
+    log = new CatalogLog(path);
+    log.write(snapshot);
+    snapshotBytes = log.position();
+    recordBytes = 0;
+    storedUpTo = 0;
+  }
+
+  private synchronized void append(FollowedRecord record) {
+    recordBytes += record.bytes().length;
+    if (recordBytes > MAX_LOG_BYTES) {
+      closeLog();
+    } else if (log != null && record.start() > storedUpTo) {
+      store(() -> log.write(record));
+    }
+  }
+
+  /** After a failure, nothing is stored until the next log is due. */
+  private void store(FileAction action) {
+    try {
+      if (!closed) {
+        action.run();
+      }
+    } catch (ClosedChannelException interrupted) {
+      closeLog();
+    } catch (IOException e) {
+      LOG.warn(
+          "cannot store the source's catalogs in {}, so a backlog with DDL will be slower after a restart: {}",
+          folder,
+          e.toString());
+      closeLog();
+    }
+  }
+
+  private NavigableMap<Lsn, Path> logs() throws IOException {
+    NavigableMap<Lsn, Path> logs = new TreeMap<>();
+    if (Files.isDirectory(folder)) {
+      try (Stream<Path> files = Files.list(folder)) {
+        files
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.matches("\\p{XDigit}{16}"))
+            .forEach(
+                name ->
+                    logs.put(new Lsn(HexFormat.fromHexDigitsToLong(name)), folder.resolve(name)));
+      }
+    }
+    return logs;
+  }
+
+  private static void delete(NavigableMap<Lsn, Path> logs) throws IOException {
+    while (!logs.isEmpty()) {
+      Files.delete(logs.pollFirstEntry().getValue());
+    }
+  }
+
+  private void closeLog() {
+    IOUtils.closeQuietly(log);
+    log = null;
+  }
+
+  /** Nothing is written after this, so another instance may use the folder. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    closeLog();
+  }
+}
