@@ -21,6 +21,9 @@ final class WatermarkTracker {
   private final Gate gate;
   private final QueueEnd.Segment[] segments;
 
+  /** See {@link QueueEnd#attempt}. */
+  private final long[] attempts;
+
   /** By capture partition: the last report of its latest attempt. */
   private final Map<Integer, ClusterSnapshot.CaptureReport> reports = new TreeMap<>();
 
@@ -41,6 +44,7 @@ final class WatermarkTracker {
     this.captures = captures;
     gate = new Gate(channels);
     segments = new QueueEnd.Segment[channels];
+    attempts = new long[channels];
     Arrays.fill(segments, QueueEnd.Segment.NONE);
   }
 
@@ -62,6 +66,9 @@ final class WatermarkTracker {
       grown |=
           watermark.frames() > known.frames()
               && (captures == 1 || known.watermark().covers(watermark.watermark()));
+      if (watermark.frames() > known.frames()) {
+        attempts[channel] = report.attempt();
+      }
       gate.report(channel, watermark);
       segments[channel] = segments[channel].later(each.end().segment());
       listed.set(channel);
@@ -139,7 +146,7 @@ final class WatermarkTracker {
   }
 
   QueueEnd end(int channel) {
-    return new QueueEnd(gate.tail(channel), segments[channel]);
+    return new QueueEnd(gate.tail(channel), segments[channel], attempts[channel]);
   }
 
   DurableWatermark tail(int channel) {

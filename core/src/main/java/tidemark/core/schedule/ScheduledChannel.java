@@ -1,5 +1,8 @@
 package tidemark.core.schedule;
 
+import tidemark.core.log.Frame;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.log.DurableWatermark;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -48,6 +51,7 @@ public class ScheduledChannel<H> {
   private record Pipelined<H>(Batch batch, ChannelProgress progress, H commit) {}
 
   public final int id;
+  public final FrameCache frameCache;
   private volatile LimitAndEnd limitAndEnd = new LimitAndEnd(ApplyLimit.NONE, QueueEnd.UNKNOWN);
   private volatile ResolvedLsn resolved = ResolvedLsn.NONE;
   private volatile long finishedBytes;
@@ -71,14 +75,21 @@ public class ScheduledChannel<H> {
   /** Its frames took too much room, and will again. */
   private boolean hasForgotten;
 
+  /** It joins no tentative batch before the gate is here. */
+  private TimedLsn awaitedGate = TimedLsn.ZERO;
+
+  /** Where the frames end that were last found fit for a tentative batch; zero if none were. */
+  private long tentativeEndBytes;
+
   // The scheduler's own records.
   boolean inTurn;
   long lastTurn;
   long heldBytes;
   long restUntilNanos;
 
-  public ScheduledChannel(int id) {
+  public ScheduledChannel(int id, FrameCache frameCache) {
     this.id = id;
+    this.frameCache = frameCache;
   }
 
   public final LimitAndEnd limitAndEnd() {
@@ -252,6 +263,41 @@ public class ScheduledChannel<H> {
     return !isClaimed() || !pipeline.isEmpty() || worker().hasWork(limitAndEnd.applyLimit());
   }
 
+  /** Looks for pushed frames that could be written now, and returns whether there are any. */
+  final boolean findTentativeWork() {
+    List<Frame> frames = tentativeFrames(limitAndEnd.applyLimit());
+    tentativeEndBytes = frames.isEmpty() ? 0 : frames.get(frames.size() - 1).end().bytes();
+    return hasTentativeWork();
+  }
+
+  /** As of the last {@link #findTentativeWork}. */
+  final boolean hasTentativeWork() {
+    return tentativeEndBytes > 0;
+  }
+
+  /** None unless they are all the work that it has, and within the bound of in-step mode. */
+  final List<Frame> tentativeFrames(ApplyLimit given) {
+    if (!isClaimed()
+        || isHeldUp()
+        || needsOwnTurn()
+        || !worker().needsFrames()
+        || !given.gate().covers(awaitedGate)
+        || worker().hasWork(new ApplyLimit(given.gate(), given.limit(), DurableWatermark.UNKNOWN))) {
+      return List.of();
+    }
+    List<Frame> frames = frameCache.plainFrom(worker().received());
+    if (frames.isEmpty() || frames.get(0).attempt() != progress().cursor().attempt()) {
+      return List.of(); // A replaced attempt's frame may begin just where the queue now ends.
+    }
+    Frame last = frames.get(frames.size() - 1);
+    boolean inStep = new ApplyLimit(TimedLsn.MAX, given.limit(), given.tail()).allows(last.watermark());
+    return inStep && last.end().frames() >= given.tail().frames() ? frames : List.of();
+  }
+
+  final void awaitGateAt(TimedLsn lsn) {
+    awaitedGate = lsn;
+  }
+
   /** Whether its last turn got nowhere, so that the next may not either. */
   final boolean isHeldUp() {
     return consecutiveFailures > 0 || isAwaitingOthers();
@@ -282,7 +328,7 @@ public class ScheduledChannel<H> {
 
   /** An estimate of the work that has not been committed. It may be asked during a turn. */
   final long waitingEffort() {
-    return (long) (effortPerByte * waitingBytes());
+    return (long) (effortPerByte * Math.max(waitingBytes(), tentativeEndBytes - finishedBytes));
   }
 
   /**

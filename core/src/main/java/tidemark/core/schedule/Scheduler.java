@@ -33,7 +33,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
   private record Running(ChannelGroup<?> group, long sinceNanos, boolean hasFailed) {}
 
   private record Candidate<C extends ScheduledChannel<?>>(
-      ChannelGroup<C> group, List<C> channels, Urgency urgency) {}
+      ChannelGroup<C> group, List<C> channels, boolean tentative, Urgency urgency) {}
 
   private final List<C> channels;
   private final Map<C, Integer> places = new HashMap<>();
@@ -198,6 +198,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
     }
     unreportedSinceNanos = OptionalLong.of(unreportedSinceNanos.orElse(nowNanos));
     if (nowNanos - unreportedSinceNanos.getAsLong() < reportIntervalNanos
+        && !lowest.covers(channels.get(0).limitAndEnd().applyLimit().gate())
         && channels.stream().anyMatch(channel -> channel.inTurn || isReady(channel, nowNanos))) {
       return false;
     }
@@ -222,10 +223,14 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
     int waiting = ready.size();
     for (List<C> run : group.divide(ready, patience > 0)) {
       waiting -= run.size();
-      // A batch may be full before its last channel.
       List<C> ordered = new ArrayList<>(run);
+      boolean tentative = run.stream().allMatch(ScheduledChannel::hasTentativeWork);
+      if (!tentative) {
+        ordered.removeIf(channel -> !channel.hasWork());
+      }
+      // A batch may be full before its last channel.
       ordered.sort(Comparator.comparing(this::urgency));
-      candidates.add(new Candidate<>(group, ordered, urgency(ordered.get(0))));
+      candidates.add(new Candidate<>(group, ordered, tentative, urgency(ordered.get(0))));
     }
     dueIn(waiting > 0 ? patience : 0);
   }
@@ -283,7 +288,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
         long bytes =
             first.hasStagedWork() ? FrameItem.Chunk.FULL_BYTES : batchBytes(channels.size());
         return Optional.of(
-            new Turn<>(connection, candidate.channels(), first.waitsLongForLocks(), bytes));
+            new Turn<>(connection, candidate.channels(), first.waitsLongForLocks(), candidate.tentative(), bytes));
       }
     }
     return Optional.empty();
@@ -293,7 +298,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
     return !channel.inTurn
         && nowNanos - channel.restUntilNanos >= 0
         && (!channel.waitsLongForLocks() || hasRoomForLockWait())
-        && channel.hasWork();
+        && (channel.findTentativeWork() || channel.hasWork());
   }
 
   /** Channels that wait for locks get half of the connections at most. */

@@ -8,6 +8,7 @@ import java.util.List;
  * @param connection the number of the connection that is to write them
  * @param channels in the order in which they fill the batch
  * @param longLockWait its only channel has failed even alone, and may now wait long for a lock
+ * @param tentative whether it is to write a {@link TentativeBatch}
  * @param batchBytes how much each channel may add to the batch
  */
-public record Turn<C>(int connection, List<C> channels, boolean longLockWait, long batchBytes) {}
+public record Turn<C>(int connection, List<C> channels, boolean longLockWait, boolean tentative, long batchBytes) {}

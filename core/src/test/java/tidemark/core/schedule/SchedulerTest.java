@@ -1,5 +1,8 @@
 package tidemark.core.schedule;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import tidemark.core.log.Frame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -26,7 +29,7 @@ class SchedulerTest {
   private static final TimedLsn GATE = new TimedLsn(new Lsn(1000), 0);
 
   private final List<ScheduledChannel<Void>> channels =
-      IntStream.range(0, CHANNELS).mapToObj(id -> new ScheduledChannel<Void>(id)).toList();
+      IntStream.range(0, CHANNELS).mapToObj(id -> new ScheduledChannel<Void>(id, new FrameCache(MUCH))).toList();
   private Scheduler<ScheduledChannel<Void>> scheduler;
   private long now;
 
@@ -124,6 +127,54 @@ class SchedulerTest {
     channels.forEach(ScheduledChannel::failed);
 
     assertThat(dispatch()).hasSize(6);
+  }
+
+  @Test
+  void aPushedFrameIsWrittenAtOnceAndCommitsOnlyWhenThatFrameIsUnderTheGate() {
+    start(1, 3, id -> 0);
+    Frame frame = pushFirstFrame();
+    Turn<ScheduledChannel<Void>> turn = dispatch().get(0);
+    assertThat(turn.tentative()).isTrue();
+    TentativeBatch batch = new TentativeBatch(turn.channels());
+    assertThat(batch.mayCommit()).isFalse();
+
+    reportDurable(frame, frame.attempt(), GATE);
+    assertThat(batch.mayCommit()).as("another queue is not durable yet").isFalse();
+    reportDurable(frame, frame.attempt() + 1, frame.watermark());
+    assertThat(batch.mayCommit()).as("another attempt may have written that index").isFalse();
+    reportDurable(frame, frame.attempt(), frame.watermark());
+    assertThat(batch.mayCommit()).isTrue();
+  }
+
+  @Test
+  void aChannelThatWasRolledBackWaitsForTheGate() {
+    start(1, 3, id -> 0);
+    Frame frame = pushFirstFrame();
+    Turn<ScheduledChannel<Void>> turn = dispatch().get(0);
+    new TentativeBatch(turn.channels()).rolledBack();
+    finish(turn);
+    claim(channels.get(0), 0, 0);
+    assertThat(dispatch()).isEmpty();
+
+    reportDurable(frame, frame.attempt(), frame.watermark());
+
+    assertThat(ids(dispatch().get(0))).containsExactly(0);
+  }
+
+  private Frame pushFirstFrame() {
+    TimedLsn watermark = new TimedLsn(new Lsn(2000), 0);
+    Frame frame =
+        new Frame(0, 0, false, QueueOffset.start(TimedLsn.ZERO), watermark, false, new byte[0]);
+    channels.get(0).frameCache.put(frame);
+    return frame;
+  }
+
+  private void reportDurable(Frame frame, long attempt, TimedLsn gate) {
+    List<QueueEnd> ends = new ArrayList<>(Collections.nCopies(CHANNELS, QueueEnd.UNKNOWN));
+    DurableWatermark tail = new DurableWatermark(1, frame.sizeBytes(), frame.watermark());
+    ends.set(0, new QueueEnd(tail, QueueEnd.Segment.NONE, attempt));
+    scheduler.setApplyLimit(
+        new AssignmentLimit(new Assignment("", 1, List.of(), 1), gate, TimedLsn.MAX, ends));
   }
 
   private void start(int connections, int tables, IntToLongFunction waitingBytes) {

@@ -1,5 +1,7 @@
 package tidemark.core.simulation;
 
+import tidemark.core.schedule.FrameCache;
+import tidemark.core.schedule.TentativeBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,13 +39,14 @@ final class ApplyAssignment extends Node {
   private static final int SHORT_LOCK_WAIT_MILLIS = 5;
   private static final int LONG_LOCK_WAIT_MILLIS = 100;
   private static final int WATCH_MILLIS = 200;
+  private static final int CACHE_BYTES = 4000;
 
   private static final class Channel extends ScheduledChannel<Transaction> {
     Optional<MovedRowWait> rowWait = Optional.empty();
     boolean lacksFrames;
 
     Channel(int id) {
-      super(id);
+      super(id, new FrameCache(CACHE_BYTES));
     }
   }
 
@@ -84,6 +87,8 @@ final class ApplyAssignment extends Node {
     }
   }
 
+  private record OpenBatch(TentativeBatch tentative, Transaction transaction) {}
+
   /** The copy's staged data. A moved row may also be fetched from any copy of another shard. */
   private final class Staging implements StagedChanges {
     @Override
@@ -117,6 +122,7 @@ final class ApplyAssignment extends Node {
   private final Runnable progressed;
   private List<Channel> channels = List.of();
   private Scheduler<Channel> scheduler;
+  private final List<OpenBatch> awaitingGate = new ArrayList<>();
   private AssignmentLimit latest;
   private Optional<AssignmentProgress> reported = Optional.empty();
 
@@ -160,6 +166,15 @@ final class ApplyAssignment extends Node {
     }
   }
 
+  void pushed(Frame frame) {
+    for (Channel own : channels) {
+      if (own.id == frame.queue()) {
+        own.frameCache.put(frame);
+        work();
+      }
+    }
+  }
+
   Optional<AssignmentProgress> progress() {
     return reported;
   }
@@ -180,6 +195,7 @@ final class ApplyAssignment extends Node {
     boolean connected = copy.answers(cluster.network(), host) && connect();
     if (session != 0) {
       scheduler.setApplyLimit(latest.cappedAt(ceiling));
+      List.copyOf(awaitingGate).forEach(this::commitIfCleared);
     }
     dispatching = connected;
     while (dispatching) {
@@ -228,6 +244,7 @@ final class ApplyAssignment extends Node {
   private void disconnect() {
     session = 0;
     channels = List.of();
+    awaitingGate.clear();
   }
 
   private boolean isOfThisSession(Turn<Channel> turn) {
@@ -286,11 +303,15 @@ final class ApplyAssignment extends Node {
     } else if (!claim(sharing)) {
       disconnect();
       return;
+    } else if (turn.tentative()) {
+      writeBeforeGate(turn);
+      return;
     }
     world.reachIf(sharing.size() > 1, Rare.BATCH_SHARED);
     Transaction transaction;
     try {
-      transaction = fill(sharing);
+      sharing.forEach(this::read);
+      transaction = fill(sharing, sharing.stream().map(ApplyAssignment::limitOf).toList());
     } catch (ProblemException | IllegalStateException e) {
       if (sharing.stream().allMatch(this::holds)) {
         quarantineOrThrow(e);
@@ -309,6 +330,41 @@ final class ApplyAssignment extends Node {
       finish(turn, 0);
     } else {
       commit(turn, transaction);
+    }
+  }
+
+  private void writeBeforeGate(Turn<Channel> turn) {
+    TentativeBatch tentative = new TentativeBatch(turn.channels());
+    OpenBatch open;
+    try {
+      open = new OpenBatch(tentative, fill(turn.channels(), tentative.limits()));
+    } catch (ProblemException | IllegalStateException e) {
+      if (turn.channels().stream().allMatch(this::holds)) {
+        throw e;
+      }
+      after(1, () -> fail(turn));
+      return;
+    }
+    Transaction transaction = open.transaction();
+    transaction.onceEnded(() -> ended(turn, transaction, transaction.batch.firstCommits().size()));
+    awaitingGate.add(open);
+    world.reachIf(!tentative.mayCommit(), Rare.BATCH_WRITTEN_BEFORE_THE_GATE);
+    commitIfCleared(open);
+    after(
+        TentativeBatch.LONGEST_WAIT.toMillis(),
+        () -> {
+          if (awaitingGate.remove(open)) {
+            world.reach(Rare.TENTATIVE_BATCH_ROLLED_BACK);
+            tentative.rolledBack();
+            finish(turn, 0);
+          }
+        });
+  }
+
+  private void commitIfCleared(OpenBatch open) {
+    if (open.tentative().mayCommit() || cluster.sabotage() == Sabotage.COMMIT_BEFORE_THE_GATE) {
+      awaitingGate.remove(open);
+      send(open.transaction());
     }
   }
 
@@ -488,7 +544,7 @@ final class ApplyAssignment extends Node {
     return all;
   }
 
-  private Transaction fill(List<Channel> sharing) {
+  private Transaction fill(List<Channel> sharing, List<ApplyLimit> limits) {
     Channel first = sharing.get(0);
     collectPipelined(first);
     Catalog catalog = copy.stage().catalogAt(Lsn.MAX).catalog();
@@ -496,10 +552,10 @@ final class ApplyAssignment extends Node {
         new Batch(catalog, catalog.tablesById(), copy.stage().quarantined(), batchLimit());
     List<CopyServer.Step> steps = new ArrayList<>();
     for (Channel own : sharing) {
-      read(own);
+      ApplyLimit limit = limits.get(steps.size());
       long effort = batch.effort();
       ChannelProgress next =
-          own.worker().fill(batch, limitOf(own), new Staging(), cluster.scenario().batchBytes());
+          own.worker().fill(batch, limit, new Staging(), cluster.scenario().batchBytes());
       own.filled(next, batch.effort() - effort);
       steps.add(new CopyServer.Step(own.id, rowOf(own), next));
     }
@@ -545,6 +601,9 @@ final class ApplyAssignment extends Node {
 
   private void read(Channel own) {
     Queue queue = queues.of(own.id);
+    own.frameCache
+        .takeDurable(own.worker().received().frames(), own.limitAndEnd().end())
+        .forEach(own.worker()::receive);
     boolean readsAhead = world.percent(30);
     if (!(own.worker().needsFrames() || readsAhead)
         || !cluster.network().answers(host, queue.host)) {

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import tidemark.core.log.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.controller.AssignmentLimit;
@@ -41,6 +42,10 @@ final class ApplyNode extends Node {
   void receive(List<AssignmentLimit> limits) {
     toldAt = world.now();
     take(limits);
+  }
+
+  void pushed(Frame frame) {
+    assignments.forEach(each -> each.pushed(frame));
   }
 
   private void take(List<AssignmentLimit> limits) {

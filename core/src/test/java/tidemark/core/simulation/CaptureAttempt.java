@@ -47,6 +47,7 @@ final class CaptureAttempt extends Node {
   private TimedLsn holdLifted = TimedLsn.ZERO;
   private Lsn floor;
   private boolean ticking;
+  private final boolean pushes = world.percent(70);
 
   private CaptureAttempt(Node leadership, long attempt, Runnable onFailure) {
     super(leadership);
@@ -281,6 +282,11 @@ final class CaptureAttempt extends Node {
     world.reachIf(frame.continues(), Rare.FRAME_CONTINUED);
     world.reachIf(unacknowledged.get(frame.queue()).size() >= 32, Rare.SENDER_CONGESTED);
     transmit(frame.queue(), List.of(frame));
+    for (ApplyNode node : cluster.applyNodes()) {
+      if (pushes && frame.queue() < channels && node.queues.equals(queues)) {
+        cluster.network().send(host, node.host, () -> node.run(() -> node.pushed(frame)));
+      }
+    }
   }
 
   private void resend() {

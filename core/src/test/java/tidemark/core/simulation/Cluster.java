@@ -355,6 +355,10 @@ final class Cluster {
     return copies.get(name);
   }
 
+  List<ApplyNode> applyNodes() {
+    return applyHosts.stream().filter(applyNodes::containsKey).map(applyNodes::get).toList();
+  }
+
   List<Host> applyHosts() {
     return applyHosts;
   }

@@ -5,6 +5,8 @@ enum Sabotage {
   NONE,
   /** An assignment may apply up to its first channel's watermark. */
   NO_GATE,
+  /** A batch that is written before the gate does not wait for it. */
+  COMMIT_BEFORE_THE_GATE,
   /** A queue acknowledges a frame that it has not synced. */
   WATERMARK_BEFORE_SYNC,
   /** A queue goes on taking frames from a capture attempt that was replaced. */

@@ -24,6 +24,7 @@ class SabotageTest {
   static List<Arguments> sabotage() {
     return List.of(
         arguments(Sabotage.NO_GATE, Waits.class, PIPELINE),
+        arguments(Sabotage.COMMIT_BEFORE_THE_GATE, Waits.class, PIPELINE),
         arguments(Sabotage.WATERMARK_BEFORE_SYNC, RecoveredGate.class, PIPELINE),
         arguments(Sabotage.WATERMARK_BEFORE_SYNC, DurableOnce.class, PIPELINE),
         arguments(Sabotage.NO_QUEUE_FENCE, RecoveredGate.class, PIPELINE),

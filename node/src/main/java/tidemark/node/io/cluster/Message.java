@@ -105,7 +105,7 @@ public sealed interface Message {
   /** From an apply node to capture: the channels whose frames it is ready for. */
   record WantedChannels(List<Integer> channels) implements Message {}
 
-  /** From capture to an apply node: frames that have just become durable. */
+  /** From capture to an apply node: frames that have just been sent to the queues. */
   record PushedFrames(List<Frame> frames) implements Message {
     /** Nothing waits for a frame push link that has died, so both ends may be slow to notice. */
     public static final Duration REPEAT = Duration.ofMillis(500);

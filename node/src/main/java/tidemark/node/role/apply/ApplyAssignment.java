@@ -1,5 +1,6 @@
 package tidemark.node.role.apply;
 
+import tidemark.core.schedule.FrameCache;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -139,7 +140,7 @@ final class ApplyAssignment implements AutoCloseable {
       scheduler = Optional.of(fresh);
       setCeiling(resources.config().apply().skew().limit(found));
     }
-    new FramePushLinks(resources.setup().queues(), channels).keep(run, resources.config());
+    new FramePushLinks(resources.setup().queues(), channels, fresh::framesPushed).keep(run, resources.config());
     List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
     RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
     LockPool locks = backends.newLockPool(channels.size());

@@ -1,5 +1,7 @@
 package tidemark.node.role.apply;
 
+import tidemark.core.schedule.TentativeBatch;
+import tidemark.core.gate.ApplyLimit;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -33,7 +35,6 @@ import tidemark.node.role.apply.write.ReplicaBackends;
 
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
 final class ApplyConnection {
-  private static final long PUSH_WAIT_NANOS = Duration.ofMillis(3).toNanos();
   private static final long SLOW_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Activity(List<AssignedChannel> channels, long sinceNanos, boolean reading) {}
@@ -62,7 +63,11 @@ final class ApplyConnection {
       Optional<PipelinedBatch> pipelined = Optional.empty();
       tablesOfTurn = 0;
       try {
-        pipelined = workOrContain(turn);
+        if (turn.tentative()) {
+          writeBeforeGate(turn, scheduler);
+        } else {
+          pipelined = workOrContain(turn);
+        }
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
@@ -80,6 +85,59 @@ final class ApplyConnection {
         scheduler.finish(turn, tablesOfTurn);
       }
     }
+  }
+
+  /** A failure is not analysed here. If it recurs under the gate, it is analysed then. */
+  private void writeBeforeGate(Turn<AssignedChannel> turn, SchedulerDriver scheduler)
+      throws SQLException, InterruptedException {
+    activity = Optional.of(new Activity(turn.channels(), System.nanoTime(), false));
+    TentativeBatch tentative = new TentativeBatch(turn.channels());
+    Batch batch = newBatch(turn);
+    Map<AssignedChannel, ChannelPosition> moved = new LinkedHashMap<>();
+    for (int i = 0; i < turn.channels().size(); i++) {
+      fill(turn.channels().get(i), batch, tentative.limits().get(i), turn.batchBytes(), moved);
+    }
+    tablesOfTurn = batch.firstCommits().size();
+    session.write(batch, List.copyOf(moved.values()));
+    sleep();
+    boolean mayCommit = scheduler.awaitGate(tentative);
+    activity = Optional.of(new Activity(turn.channels(), System.nanoTime(), false));
+    if (mayCommit) {
+      session.commitWritten();
+      committed(moved);
+    } else {
+      session.rollBack();
+      tentative.rolledBack();
+    }
+  }
+
+  private Batch newBatch(Turn<AssignedChannel> turn) {
+    return session.newBatch(
+        turn.channels().stream().mapToInt(AssignedChannel::halvings).max().orElse(0));
+  }
+
+  /** Returns whether the channel has anything to commit. If so, it is added to {@code moved}. */
+  private boolean fill(
+      AssignedChannel channel,
+      Batch batch,
+      ApplyLimit limit,
+      long maxBytes,
+      Map<AssignedChannel, ChannelPosition> moved) {
+    int steps = batch.stepCount();
+    long effort = batch.effort();
+    ChannelProgress progress = channel.worker().fill(batch, limit, session, maxBytes);
+    channel.filled(progress, batch.effort() - effort);
+    // Removing chunks that were wholly rolled back is work that the progress does not show.
+    boolean hasMoved = !progress.equals(channel.progress()) || batch.stepCount() > steps;
+    if (hasMoved) {
+      moved.put(channel, channel.position().next(progress));
+    }
+    return hasMoved;
+  }
+
+  private synchronized void committed(Map<AssignedChannel, ChannelPosition> moved) {
+    activity = Optional.empty();
+    moved.forEach((channel, position) -> channel.committed(position.progress()));
   }
 
   private Optional<PipelinedBatch> workOrContain(Turn<AssignedChannel> turn) throws Exception {
@@ -107,22 +165,14 @@ final class ApplyConnection {
     hasRead |= readLargeBody(channels.get(0), grants.get(0).end());
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
 
-    Batch batch =
-        session.newBatch(channels.stream().mapToInt(AssignedChannel::halvings).max().orElse(0));
+    Batch batch = newBatch(turn);
     Map<AssignedChannel, ChannelPosition> moved = new LinkedHashMap<>();
     for (int i = 0; i < channels.size(); i++) {
       AssignedChannel channel = channels.get(i);
       if (i > 0) {
         hasRead |= readLargeBody(channel, grants.get(i).end());
       }
-      int steps = batch.stepCount();
-      long effort = batch.effort();
-      ChannelProgress progress =
-          channel.worker().fill(batch, grants.get(i).applyLimit(), session, turn.batchBytes());
-      channel.filled(progress, batch.effort() - effort);
-      // Removing chunks that were wholly rolled back is work that the progress does not show.
-      if (!progress.equals(channel.progress()) || batch.stepCount() > steps) {
-        moved.put(channel, channel.position().next(progress));
+      if (fill(channel, batch, grants.get(i).applyLimit(), turn.batchBytes(), moved)) {
         if (largeItem.isHeld()) {
           break; // The permit is for one item. The other channels get another turn.
         }
@@ -174,11 +224,8 @@ final class ApplyConnection {
         return Optional.empty();
       }
     }
-    synchronized (this) {
-      activity = Optional.empty();
-      first.collectPipelined();
-      moved.forEach((channel, position) -> channel.committed(position.progress()));
-    }
+    first.collectPipelined();
+    committed(moved);
     return Optional.empty();
   }
 
@@ -221,7 +268,6 @@ final class ApplyConnection {
    * any frames came.
    */
   private boolean read(Turn<AssignedChannel> turn, List<LimitAndEnd> grants) throws Exception {
-    long fedByNanos = System.nanoTime() + PUSH_WAIT_NANOS;
     Map<AssignedChannel, CompletableFuture<List<Frame>>> reads = new LinkedHashMap<>();
     for (int i = 0; i < grants.size(); i++) {
       AssignedChannel channel = turn.channels().get(i);
@@ -232,13 +278,11 @@ final class ApplyConnection {
           && !channel.worker().isAmidBody()
           && (buffered < turn.batchBytes() / 2 || channel.worker().needsFrames())) {
         List<Frame> fed =
-            channel.frameCache.take(received.frames(), end.tail().frames(), fedByNanos);
+            channel.frameCache.takeDurable(received.frames(), end);
         reads.put(
             channel,
             fed.isEmpty()
-                ? channel.frameCache.startRead(
-                    received.frames(),
-                    channel.queue.read(received.frames(), end, turn.batchBytes()))
+                ? channel.queue.read(received.frames(), end, turn.batchBytes())
                 : CompletableFuture.completedFuture(fed));
       }
     }

@@ -1,5 +1,6 @@
 package tidemark.node.role.apply;
 
+import tidemark.core.schedule.FrameCache;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -21,7 +22,6 @@ final class AssignedChannel extends ScheduledChannel<Future<?>> {
   private static final Future<?> NOTHING = CompletableFuture.completedFuture(true);
 
   final QueueReader queue;
-  final FrameCache frameCache;
   volatile Optional<ChannelProblem> problem = Optional.empty();
 
   /** The problem is only that a turn was slow. */
@@ -38,8 +38,7 @@ final class AssignedChannel extends ScheduledChannel<Future<?>> {
   Lsn published = Lsn.ZERO;
 
   AssignedChannel(int id, QueueReader queue, FrameCache frameCache) {
-    super(id);
-    this.frameCache = frameCache;
+    super(id, frameCache);
     this.queue = queue;
   }
 

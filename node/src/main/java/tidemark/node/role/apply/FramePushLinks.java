@@ -25,8 +25,10 @@ final class FramePushLinks {
 
   private final long queues;
   private final Map<Integer, AssignedChannel> channels;
+  private final Runnable pushed;
 
-  FramePushLinks(long queues, List<AssignedChannel> channels) {
+  FramePushLinks(long queues, List<AssignedChannel> channels, Runnable pushed) {
+    this.pushed = pushed;
     this.queues = queues;
     this.channels = channels.stream().collect(Collectors.toMap(each -> each.id, each -> each));
   }
@@ -71,6 +73,7 @@ final class FramePushLinks {
         fed.add(channel);
         channel.frameCache.put(frame);
       }
+      pushed.run();
     }
   }
 

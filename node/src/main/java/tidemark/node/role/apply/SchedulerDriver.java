@@ -1,5 +1,8 @@
 package tidemark.node.role.apply;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import tidemark.core.schedule.TentativeBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,7 @@ final class SchedulerDriver {
   private final IntSupplier replicatedTables;
   private final Signal progressed;
   private final List<BlockingQueue<Turn<AssignedChannel>>> mailboxes = new ArrayList<>();
+  private final Map<TentativeBatch, Signal> awaitingGate = new ConcurrentHashMap<>();
   private final Signal timer = new Signal();
   private volatile long timerDueNanos = System.nanoTime();
   private int tables;
@@ -72,6 +76,30 @@ final class SchedulerDriver {
 
   void setApplyLimit(AssignmentLimit limit) {
     handle(() -> scheduler.setApplyLimit(limit));
+    awaitingGate.forEach(
+        (batch, cleared) -> {
+          if (batch.mayCommit()) {
+            cleared.raise();
+          }
+        });
+  }
+
+  void framesPushed() {
+    handle(() -> {});
+  }
+
+  /** Returns whether the batch may commit. */
+  boolean awaitGate(TentativeBatch batch) throws InterruptedException {
+    Signal cleared = new Signal();
+    awaitingGate.put(batch, cleared);
+    try {
+      if (!batch.mayCommit()) {
+        cleared.await(TentativeBatch.LONGEST_WAIT.toNanos());
+      }
+      return batch.mayCommit();
+    } finally {
+      awaitingGate.remove(batch);
+    }
   }
 
   Turn<AssignedChannel> take(int connection) throws InterruptedException {

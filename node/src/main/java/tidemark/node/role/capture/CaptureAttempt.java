@@ -145,6 +145,7 @@ final class CaptureAttempt {
                 SourceMessageCodec.CODEC, UNVOUCHED_BYTES, EarlyClosures.resumable(vouched)),
             acknowledgements,
             spillArea,
+            framePush::flush,
             Collections.max(List.of(config.flushInterval(), config.reportInterval())));
     captureLoop.trimmed(trimmedBytes());
     scope.spawn("pacer", captureLoop::run);
@@ -167,7 +168,7 @@ final class CaptureAttempt {
         nodes,
         number,
         background,
-        this::acknowledged,
+        acknowledgements::add,
         scope::fail,
         WINDOW_BYTES / partition.size(),
         spillArea,
@@ -195,7 +196,7 @@ final class CaptureAttempt {
                 this::announce,
                 spilled),
             recovered,
-            frame -> writers.get(partition.indexOf(frame.queue())).append(frame));
+            this::append);
     // Until the gate reports a higher figure, count what has been trimmed as applied.
     capture.applied(trimmedBytes());
     return capture;
@@ -205,9 +206,9 @@ final class CaptureAttempt {
     return channels().mapToLong(index -> writers.get(index).start().bytes()).sum();
   }
 
-  private void acknowledged(Frame frame) {
+  private void append(Frame frame) {
+    writers.get(partition.indexOf(frame.queue())).append(frame);
     framePush.offer(setup.queues(), frame);
-    acknowledgements.add(frame);
   }
 
   private void keep(

@@ -59,6 +59,7 @@ final class CaptureLoop {
   private final Signal awaitsLook = new Signal();
   private final QueueAcknowledgements acknowledgements;
   private final SpillArea spillArea;
+  private final Runnable flushed;
   private final long flushIntervalNanos;
   private final Signal watermarksChanged = new Signal();
   private volatile TimedLsn lowestWatermark;
@@ -85,11 +86,13 @@ final class CaptureLoop {
       HeldEvents held,
       QueueAcknowledgements acknowledgements,
       SpillArea spillArea,
+      Runnable flushed,
       Duration tick) {
     this.capture = capture;
     this.held = held;
     this.acknowledgements = acknowledgements;
     this.spillArea = spillArea;
+    this.flushed = flushed;
     flushIntervalNanos = Math.max(1, tick.toNanos());
     lowestWatermark = capture.lowestWatermark();
   }
@@ -206,6 +209,7 @@ final class CaptureLoop {
       lastFlush = capture.read();
       long sent = capture.framesSent();
       capture.flush(heartbeat);
+      flushed.run();
       long frames = capture.framesSent() - sent;
       busyNanos = frames == 0 ? 0 : Math.max(flushIntervalNanos, frames * GAP_PER_FRAME_NANOS);
       lastCutNanos = now;

@@ -13,9 +13,9 @@ import tidemark.node.io.cluster.NodeLink;
 import tidemark.node.io.cluster.NodeLinkServer;
 
 /**
- * Pushes frames to the workers as they become durable, which saves them a read from the queue for
- * each. This is only an optimization: frames are dropped if a listener is too slow, and the worker
- * then reads them from the queue.
+ * Pushes frames to the workers as they go to the queues. That saves the workers a read for each,
+ * and lets them write it while the queue flushes it. This is only an optimization: frames are
+ * dropped if a listener is too slow, and the worker then reads them from the queue.
  */
 final class FramePush {
   /**
