@@ -1,6 +1,5 @@
 package tidemark.core.schedule;
 
-import tidemark.core.log.CorruptException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.Change;
+import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.QueueEnd;

@@ -1,8 +1,5 @@
 package tidemark.core.schedule;
 
-import tidemark.core.log.Frame;
-import tidemark.core.log.TimedLsn;
-import tidemark.core.log.DurableWatermark;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,7 +10,10 @@ import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.Worker;
 import tidemark.core.gate.ApplyLimit;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Frame;
 import tidemark.core.log.QueueEnd;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.ResolvedLsn;
 
 /**
@@ -282,7 +282,8 @@ public class ScheduledChannel<H> {
         || needsOwnTurn()
         || !worker().needsFrames()
         || !given.gate().covers(awaitedGate)
-        || worker().hasWork(new ApplyLimit(given.gate(), given.limit(), DurableWatermark.UNKNOWN))) {
+        || worker()
+            .hasWork(new ApplyLimit(given.gate(), given.limit(), DurableWatermark.UNKNOWN))) {
       return List.of();
     }
     List<Frame> frames = frameCache.plainFrom(worker().received());
@@ -290,7 +291,8 @@ public class ScheduledChannel<H> {
       return List.of(); // A replaced attempt's frame may begin just where the queue now ends.
     }
     Frame last = frames.get(frames.size() - 1);
-    boolean inStep = new ApplyLimit(TimedLsn.MAX, given.limit(), given.tail()).allows(last.watermark());
+    boolean inStep =
+        new ApplyLimit(TimedLsn.MAX, given.limit(), given.tail()).allows(last.watermark());
     return inStep && last.end().frames() >= given.tail().frames() ? frames : List.of();
   }
 

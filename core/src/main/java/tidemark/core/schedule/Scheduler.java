@@ -288,7 +288,12 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
         long bytes =
             first.hasStagedWork() ? FrameItem.Chunk.FULL_BYTES : batchBytes(channels.size());
         return Optional.of(
-            new Turn<>(connection, candidate.channels(), first.waitsLongForLocks(), candidate.tentative(), bytes));
+            new Turn<>(
+                connection,
+                candidate.channels(),
+                first.waitsLongForLocks(),
+                candidate.tentative(),
+                bytes));
       }
     }
     return Optional.empty();

@@ -11,4 +11,5 @@ import java.util.List;
  * @param tentative whether it is to write a {@link TentativeBatch}
  * @param batchBytes how much each channel may add to the batch
  */
-public record Turn<C>(int connection, List<C> channels, boolean longLockWait, boolean tentative, long batchBytes) {}
+public record Turn<C>(
+    int connection, List<C> channels, boolean longLockWait, boolean tentative, long batchBytes) {}

@@ -1,14 +1,13 @@
 package tidemark.core.schedule;
 
-import tidemark.core.log.QueueEnd;
-import tidemark.core.log.DurableWatermark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 

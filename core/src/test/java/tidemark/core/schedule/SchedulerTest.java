@@ -1,11 +1,10 @@
 package tidemark.core.schedule;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import tidemark.core.log.Frame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -15,6 +14,7 @@ import tidemark.core.apply.Worker;
 import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
@@ -29,7 +29,9 @@ class SchedulerTest {
   private static final TimedLsn GATE = new TimedLsn(new Lsn(1000), 0);
 
   private final List<ScheduledChannel<Void>> channels =
-      IntStream.range(0, CHANNELS).mapToObj(id -> new ScheduledChannel<Void>(id, new FrameCache(MUCH))).toList();
+      IntStream.range(0, CHANNELS)
+          .mapToObj(id -> new ScheduledChannel<Void>(id, new FrameCache(MUCH)))
+          .toList();
   private Scheduler<ScheduledChannel<Void>> scheduler;
   private long now;
 

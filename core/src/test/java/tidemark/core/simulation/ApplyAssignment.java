@@ -1,7 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.schedule.FrameCache;
-import tidemark.core.schedule.TentativeBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +25,10 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.quarantine.TableFailureException;
+import tidemark.core.schedule.FrameCache;
 import tidemark.core.schedule.ScheduledChannel;
 import tidemark.core.schedule.Scheduler;
+import tidemark.core.schedule.TentativeBatch;
 import tidemark.core.schedule.Turn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;

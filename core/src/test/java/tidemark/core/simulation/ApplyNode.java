@@ -1,10 +1,10 @@
 package tidemark.core.simulation;
 
-import tidemark.core.log.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
+import tidemark.core.log.Frame;
 
 /**
  * As {@code ApplyRole}: runs the assignments that the gate gives it, and keeps them for the next.

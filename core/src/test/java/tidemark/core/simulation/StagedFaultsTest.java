@@ -122,7 +122,11 @@ class StagedFaultsTest {
     Consumer<Cluster> giveUp =
         cluster -> {
           cluster.delaySnapshots(FAULT_MILLIS);
-          cluster.world().after(2000, () -> cluster.sites().get(1).copies.get(0).stall(0, 10_000));
+          CopyServer server = cluster.sites().get(1).copies.get(0);
+          // All channels stall, since the load may pass one by for as long as this lasts.
+          cluster
+              .world()
+              .after(2000, () -> server.channels.forEach(id -> server.stall(id, 10_000)));
         };
     Consumer<Cluster> restart =
         cluster ->

@@ -1,6 +1,5 @@
 package tidemark.node.role.apply;
 
-import tidemark.core.schedule.FrameCache;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -16,6 +15,7 @@ import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.schedule.FrameCache;
 import tidemark.core.schedule.Scheduler;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
@@ -140,7 +140,8 @@ final class ApplyAssignment implements AutoCloseable {
       scheduler = Optional.of(fresh);
       setCeiling(resources.config().apply().skew().limit(found));
     }
-    new FramePushLinks(resources.setup().queues(), channels, fresh::framesPushed).keep(run, resources.config());
+    new FramePushLinks(resources.setup().queues(), channels, fresh::framesPushed)
+        .keep(run, resources.config());
     List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
     RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
     LockPool locks = backends.newLockPool(channels.size());

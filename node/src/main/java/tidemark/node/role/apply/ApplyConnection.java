@@ -1,7 +1,5 @@
 package tidemark.node.role.apply;
 
-import tidemark.core.schedule.TentativeBatch;
-import tidemark.core.gate.ApplyLimit;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,11 +15,13 @@ import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.ChannelProblem;
+import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schedule.ScheduledChannel.LimitAndEnd;
+import tidemark.core.schedule.TentativeBatch;
 import tidemark.core.schedule.Turn;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
@@ -277,8 +277,7 @@ final class ApplyConnection {
       if (received.frames() < end.tail().frames()
           && !channel.worker().isAmidBody()
           && (buffered < turn.batchBytes() / 2 || channel.worker().needsFrames())) {
-        List<Frame> fed =
-            channel.frameCache.takeDurable(received.frames(), end);
+        List<Frame> fed = channel.frameCache.takeDurable(received.frames(), end);
         reads.put(
             channel,
             fed.isEmpty()

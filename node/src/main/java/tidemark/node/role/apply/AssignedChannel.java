@@ -1,6 +1,5 @@
 package tidemark.node.role.apply;
 
-import tidemark.core.schedule.FrameCache;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -11,6 +10,7 @@ import tidemark.core.apply.MovedRowWait;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.Lsn;
+import tidemark.core.schedule.FrameCache;
 import tidemark.core.schedule.ScheduledChannel;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.ChannelPosition;

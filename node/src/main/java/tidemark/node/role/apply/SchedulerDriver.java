@@ -1,13 +1,12 @@
 package tidemark.node.role.apply;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import tidemark.core.schedule.TentativeBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import tidemark.core.controller.Assignment;
@@ -16,6 +15,7 @@ import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.schedule.Scheduler;
+import tidemark.core.schedule.TentativeBatch;
 import tidemark.core.schedule.Turn;
 import tidemark.node.base.task.Signal;
 
