@@ -42,6 +42,12 @@ public final class Json {
 
   private Json() {}
 
+  /** Builds the reader and the writer for a type, which takes far longer than using them. */
+  static void prepare(Class<?> type) {
+    MAPPER.readerFor(type);
+    MAPPER.writerFor(type);
+  }
+
   public static String write(Object value) {
     try {
       return MAPPER.writeValueAsString(value);

@@ -33,6 +33,11 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
 
   private SourceMessageCodec() {}
 
+  /** Does now what the first message of each kind would otherwise wait for. */
+  public static void prepare() {
+    KINDS.values().forEach(Json::prepare);
+  }
+
   @Override
   public SourceMessage read(String text) {
     String[] words = text.split(" ", 2);

@@ -3,9 +3,9 @@ package tidemark.core.ddl;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -18,7 +18,12 @@ import tidemark.core.schema.Table;
  *
  * <ul>
  *   <li>changes a type: a new enum label cannot be used in the transaction that adds it;
- *   <li>closes, opens or empties a closed table, which involves that table's deferred changes;
+ *   <li>closes, opens or empties a closed table, which involves that table's deferred changes.
+ * </ul>
+ *
+ * <p>The group is limited to one transaction of the source if a change
+ *
+ * <ul>
  *   <li>takes a relation's name away. Readers look names up outside their snapshots, so they would
  *       miss the table while the consistent LSN is still before the group's earlier commits;
  *   <li>takes away the name of a column that the group has brought, which no view would ever have.
@@ -32,6 +37,7 @@ public final class SchemaChangeGroup {
   private final Catalog start;
   private Catalog catalog;
   private int remainingChanges;
+  private boolean takesNames;
 
   /** {@code mostChanges} bounds the group's locks and duration: each changed table counts once. */
   public SchemaChangeGroup(Catalog start, int mostChanges) {
@@ -47,13 +53,22 @@ public final class SchemaChangeGroup {
     }
     SchemaChange.Outcome outcome = schemaChange.applyTo(catalog);
     Catalog after = outcome.catalog();
-    List<Table> replaced = replaced(catalog.tables(), after.tables());
-    int added = after.tables().size() - catalog.tables().size();
-    remainingChanges -= outcome.emptied().size() + replaced.size() + added;
-    if (remainingChanges < 0
-        || !replaced.stream().allMatch(table -> keepsName(table, after))
-        || !replaced.stream().allMatch(table -> losesOnlyEarlierColumns(table, after))
-        || !keepsParentsNames(after)
+    Map<Integer, Table> added = after.tablesById();
+    List<Table> replaced = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      if (!table.equals(added.remove(table.id()))) {
+        replaced.add(table);
+      }
+    }
+    remainingChanges -= outcome.emptied().size() + replaced.size() + added.size();
+    if (remainingChanges < 0) {
+      return false;
+    }
+    takesNames |=
+        !replaced.stream().allMatch(table -> keepsName(table, after))
+            || !replaced.stream().allMatch(table -> losesOnlyEarlierColumns(table, after))
+            || !keepsParentsNames(after);
+    if ((takesNames && !members.isEmpty() && !members.get(0).commit().equals(commit))
         || !after.types().equals(catalog.types())
         || !after.closed().equals(catalog.closed())
         || !Collections.disjoint(outcome.emptied(), after.closed().keySet())) {
@@ -62,14 +77,6 @@ public final class SchemaChangeGroup {
     members.add(new Member(schemaChange, commit, outcome));
     catalog = after;
     return true;
-  }
-
-  /** The earlier tables that differ later. Tables keep their order, so none has to be looked up. */
-  private static List<Table> replaced(List<Table> before, List<Table> after) {
-    return IntStream.range(0, before.size())
-        .filter(i -> i >= after.size() || !before.get(i).equals(after.get(i)))
-        .mapToObj(before::get)
-        .toList();
   }
 
   private static boolean keepsName(Table table, Catalog after) {

@@ -240,6 +240,9 @@ final class TypeUpdater {
     before.parents().forEach(parent -> earlier.putIfAbsent(parent.id(), parent.asTable()));
     for (Table relation : List.copyOf(draft.relations.values())) {
       int id = relation.id();
+      if (broken.isEmpty() && !redescribed.contains(id)) {
+        continue;
+      }
       Optional<Table> old = Optional.ofNullable(earlier.get(id));
       boolean usedBroken = relation.uses(broken) && old.filter(it -> it.uses(broken)).isPresent();
       Predicate<Table.Column> isUnknown =

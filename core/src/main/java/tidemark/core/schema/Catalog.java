@@ -3,6 +3,7 @@ package tidemark.core.schema;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,9 @@ public record Catalog(
   }
 
   public Map<Integer, Table> tablesById() {
-    return tables.stream().collect(Collectors.toMap(Table::id, table -> table));
+    Map<Integer, Table> byId = new HashMap<>(2 * tables.size());
+    tables.forEach(table -> byId.put(table.id(), table));
+    return byId;
   }
 
   /** Whether readers of this table or parent are refused. */

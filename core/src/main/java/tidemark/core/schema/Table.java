@@ -212,8 +212,7 @@ public record Table(
   }
 
   public boolean uses(Set<Integer> types) {
-    return columns.stream().anyMatch(column -> column.uses(types))
-        || computed.stream().anyMatch(column -> column.asColumn().uses(types));
+    return !types.isEmpty() && allColumns().stream().anyMatch(column -> column.uses(types));
   }
 
   public Table in(String schema) {

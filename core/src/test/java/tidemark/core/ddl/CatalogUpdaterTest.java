@@ -317,7 +317,7 @@ class CatalogUpdaterTest {
   }
 
   @Test
-  void aSchemaChangeThatTakesANameAwayJoinsNoGroup() {
+  void aSchemaChangeThatTakesANameAwayJoinsNoEarlierTransaction() {
     start(new Relation(ROOT).partitioned(), new Relation(LEAF));
     assertThat(joinsGroup(new Relation(MIDDLE).flag(Flag.EMPTY).flag(Flag.CURRENT))).isTrue();
     assertThat(joinsGroup(new Relation(LEAF).named("renamed"))).isFalse();
@@ -347,7 +347,19 @@ class CatalogUpdaterTest {
   }
 
   private boolean joinsGroup(Relation changed) {
-    return new SchemaChangeGroup(catalog, 10).offer(ddl(Origin.TRIGGER, now(), changed), Lsn.ZERO);
+    SchemaChangeGroup group = new SchemaChangeGroup(catalog, 10);
+    assertThat(group.offer(ddl(Origin.TRIGGER, now()), new Lsn(1))).isTrue();
+    return group.offer(ddl(Origin.TRIGGER, now(), changed), new Lsn(2));
+  }
+
+  @Test
+  void aGroupThatTakesANameAwayEndsWithThatTransaction() {
+    start(new Relation(LEAF));
+    SchemaChangeGroup group = new SchemaChangeGroup(catalog, 10);
+    SchemaChange rename = ddl(Origin.TRIGGER, now(), new Relation(LEAF).named("renamed"));
+    assertThat(group.offer(rename, new Lsn(1))).isTrue();
+    assertThat(group.offer(ddl(Origin.TRIGGER, now()), new Lsn(1))).isTrue();
+    assertThat(group.offer(ddl(Origin.TRIGGER, now()), new Lsn(2))).isFalse();
   }
 
   @Test

@@ -42,6 +42,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    WarmUp.schemaChanges();
     Config config = read();
     NodeConfig self = config.member(name);
     listen.orAsIn(Optional.of(file));

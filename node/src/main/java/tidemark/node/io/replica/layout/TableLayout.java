@@ -19,6 +19,8 @@ import tidemark.node.base.postgres.Sql;
 
 /** The names of one source table's objects on the replica, and the SQL for its storage. */
 public record TableLayout(Table table) {
+  private static final Pattern NOT_PLAIN = Pattern.compile("[^a-z0-9_]");
+
   /** In an expression or a column's type: whatever may bring a collation other than the default. */
   private static final Pattern COLLATED = Pattern.compile("COLLATE|::name|name\\(|::[^ ]*[.]");
 
@@ -52,9 +54,8 @@ public record TableLayout(Table table) {
 
   /** The name of an object in {@code tidemark_data}: readable, unique, and safe without quotes. */
   public String name(String kind) {
-    String plain = table.name().toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
-    String id = table.oid();
-    return "%s_%s_%s".formatted(kind, plain.substring(0, Math.min(plain.length(), 36)), id);
+    String plain = NOT_PLAIN.matcher(table.name().toLowerCase(Locale.ROOT)).replaceAll("_");
+    return kind + "_" + plain.substring(0, Math.min(plain.length(), 36)) + "_" + table.oid();
   }
 
   public String object(String kind) {
