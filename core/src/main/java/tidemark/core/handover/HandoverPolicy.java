@@ -25,6 +25,8 @@ public final class HandoverPolicy {
     PREPARING,
     PHYSICAL,
     BACKING_OFF,
+/** The source is not fit for the physical decoder, which therefore does not try. */
+RULED_OUT,
     TURNED_OFF
   }
 
@@ -62,6 +64,16 @@ public final class HandoverPolicy {
 
   public HandoverPolicy(Duration longestPause) {
     this.longestPause = longestPause;
+  }
+
+  /** The physical decoder will not be tried, or with no reason it will be again. */
+  public void ruleOut(Optional<String> reason) {
+    if (reason.isPresent() && state != State.TURNED_OFF) {
+      state = State.RULED_OUT;
+      obstacle = reason.get();
+    } else if (state == State.RULED_OUT) {
+      state = State.PREPARING;
+    }
   }
 
   /** A walsender has been started. Returns when the physical decoder may try, if at all. */
@@ -151,7 +163,8 @@ public final class HandoverPolicy {
           case PREPARING -> "the physical decoder is catching up with the walsender";
           case PHYSICAL -> "physical decoding is enabled, and can decode all of the current WAL";
           case BACKING_OFF -> "the physical decoder gave up and will try again: " + obstacle;
-          case TURNED_OFF -> "the physical decoder was turned off by its audit";
+          case RULED_OUT -> "the physical decoder cannot be used: " + obstacle;
+case TURNED_OFF -> "the physical decoder was turned off by its audit";
         };
     return new DecoderStatus(
         state == State.PHYSICAL ? DecoderStatus.PHYSICAL : DecoderStatus.LOGICAL,

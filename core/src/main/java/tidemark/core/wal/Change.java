@@ -79,7 +79,7 @@ sealed interface Change {
     }
   }
 
-  record Truncate(int xid, Lsn at, List<Integer> tables) implements Change {
+  record Truncate(int xid, Lsn at, List<TableLayout> tables) implements Change {
     @Override
     public long heapBytes() {
       return OVERHEAD_BYTES * (1L + tables.size());
@@ -87,7 +87,7 @@ sealed interface Change {
 
     @Override
     public SourceEvent print(WalEvent.Context context, RowPrinter printer) {
-      return new SourceEvent(new WalEvent.Truncate(context, at, tables), at);
+      return new SourceEvent(new WalEvent.Truncate(context, at, tables.stream().map(TableLayout::oid).toList()), at);
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.core.wal;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -211,10 +212,10 @@ final class ChangeDecoder {
     }
     try {
       Layouts layouts = catalogs.seenBy(transaction.xid());
-      List<Integer> published =
+      List<TableLayout> published =
           IntStream.range(0, count)
               .mapToObj(i -> record.mainInt32(TRUNCATE_BYTES + 4 * i))
-              .filter(oid -> layouts.published(oid) != null)
+              .map(layouts::published).filter(Objects::nonNull)
               .toList();
       if (!published.isEmpty()) {
         transaction.add(new Change.Truncate(record.xid(), new Lsn(record.start()), published));

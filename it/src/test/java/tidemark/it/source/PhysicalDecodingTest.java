@@ -1,5 +1,7 @@
 package tidemark.it.source;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -169,8 +171,42 @@ class PhysicalDecodingTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void autoTakesItOnlyWithTheAdministratorsLeaveAndForPrintableTypes() throws IOException {
+    try (Postgres server = Servers.small(Version.V18)) {
+      Database source = createSource(server, "CREATE TABLE t (k serial PRIMARY KEY)");
+      Path hba = server.dataFolder().resolve("pg_hba.conf");
+      String databases = "local all all trust\nhost all all 127.0.0.1/32 trust\n";
+      Files.writeString(hba, databases);
+      source.execute("SELECT pg_reload_conf()");
+      try (Replication replication = Replication.between(source, Servers.newDatabase(), cluster -> cluster.set("decoding", "auto"))) {
+        assertLogicalBecause(replication, "log in for physical replication");
+
+        Files.writeString(hba, databases + "host replication all 127.0.0.1/32 trust\n");
+        source.execute("SELECT pg_reload_conf()");
+        replication.run().restart();
+        awaitPhysical(replication);
+        assertThat(finish(replication.cluster().command("check"), 0)).contains("Decoder physical", "the WAL of every database");
+
+        replication.assertSameAfter("ALTER TABLE t ADD seen pg_snapshot", "INSERT INTO t (seen) VALUES ('10:20:')");
+        assertLogicalBecause(replication, "In table public.t, the type pg_snapshot has no printer");
+
+        replication.assertSameAfter("ALTER TABLE t DROP seen");
+        awaitPhysical(replication);
+      }
+    }
+  }
+
+  private static void assertLogicalBecause(Replication replication, String reason) {
+    replication.assertSameAfter("INSERT INTO t DEFAULT VALUES");
+    eventually(() -> assertThat(decoding(replication).path("reason").asText()).contains(reason));
+    assertThat(replication.source().rows(PHYSICAL_READER)).isEmpty();
+    assertThat(finish(replication.cluster().command("check"), 0)).contains("Decoder logical", reason).doesNotContain("the WAL of every database");
+  }
+
   /**
-   * Only pgoutput describes a table before its TRUNCATE. If the commit closed the table for one
+   * A table is described before its TRUNCATE. If the commit closed the table for one
    * decoder and not for the other, a restart could leave the channels with different barriers.
    */
   @SideBySide
@@ -244,7 +280,7 @@ class PhysicalDecodingTest {
     eventually(
         () ->
             assertThat(get(replication, "status")).contains("holding its WAL back for a standby"));
-    Wait.sleep(Duration.ofMillis(200)); // The decoder asks for the setting every 100 ms.
+    Wait.sleep(Duration.ofMillis(200)); // For so long the decoder trusts that there is no limit.
     source.execute("INSERT INTO t VALUES (3)");
     Lsn confirmed = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
     source.execute(

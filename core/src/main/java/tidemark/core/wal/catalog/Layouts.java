@@ -59,6 +59,26 @@ public final class Layouts {
     return byOid.get(oid);
   }
 
+  /** The OIDs of the published tables. */
+  public List<Integer> publishedTables() {
+    Set<Integer> ours = publications.get(publicationNames).oids();
+    return view.all(Catalog.PUBLICATION_REL).stream().filter(row -> ours.contains(row.int32("prpubid"))).map(row -> row.int32("prrelid")).sorted().toList();
+  }
+
+  /** Why the rows of one of these tables may not be printable, as a sentence. */
+  public Optional<String> obstacleIn(List<Integer> tables) {
+    return tables.stream()
+        .filter(oid -> !view.where(Catalog.CLASS, "oid", oid).isEmpty())
+        .map(oid -> table(oid, memberships(oid)))
+        .flatMap(table -> table.obstacle().or(() -> unprintableType(table)).map(why -> "In table %s, %s.".formatted(table.qualifiedName(), why)).stream())
+        .findFirst();
+  }
+
+  private static Optional<String> unprintableType(TableLayout table) {
+    return table.columns().stream().filter(column -> column.published() && !column.type().isSupported())
+        .map(column -> "the type " + column.type().name() + " has no printer").findFirst();
+  }
+
   /**
    * Throws if one of these rows of {@code pg_publication_rel} publishes tables it does not name.
    */
@@ -100,9 +120,10 @@ public final class Layouts {
 
   private TableLayout table(int oid) {
     List<CatalogRow> memberships = memberships(oid);
-    if (memberships.isEmpty()) {
-      return null;
-    }
+    return memberships.isEmpty() ? null : table(oid, memberships);
+  }
+
+  private TableLayout table(int oid, List<CatalogRow> memberships) {
     CatalogRow relation = view.only(Catalog.CLASS, "oid", oid);
     char identity = relation.character("relreplident");
     Set<Integer> key = keyColumns(oid, identity);

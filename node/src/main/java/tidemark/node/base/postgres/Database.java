@@ -131,6 +131,13 @@ public final class Database {
         : known.withNetworkTimeout(Duration.ZERO);
   }
 
+  /** Only logs in, for a kind of connection that takes no SQL. */
+  public void tryLogin(String purpose, Map<String, String> driverSettings) throws SQLException {
+    try (Scope scope = new Scope()) {
+      connect(scope, DriverSettings.of(uri, "tidemark " + purpose, driverSettings)).close();
+    }
+  }
+
   /**
    * A database may be read-only by default. A login trigger that writes then admits nobody, and
    * among several hosts the driver takes that one for a standby. The option is not sent at first,

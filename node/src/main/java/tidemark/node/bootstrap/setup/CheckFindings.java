@@ -1,5 +1,7 @@
 package tidemark.node.bootstrap.setup;
 
+import tidemark.node.io.source.physical.DecoderChoice;
+import tidemark.core.schema.Table;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -35,16 +37,17 @@ import tidemark.node.io.sequence.SequenceAdvice;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
-import tidemark.node.io.source.physical.PhysicalDecodingAdvice;
+
 
 /**
  * What {@code tidemark check} finds. {@link Preflight} checks only what a start requires; this also
  * visits every head and copy, and warns of what is merely unwise.
  *
  * @param setUp whether the initial sync has been done
+ * @param decoding null if the source is not a PostgreSQL server that answers
  */
 public record CheckFindings(
-    boolean setUp, List<Server> servers, List<Problem> errors, List<Problem> warnings) {
+    boolean setUp, List<Server> servers, DecoderChoice decoding, List<Problem> errors, List<Problem> warnings) {
   /** It is written as JSON, so the version of a server that does not answer is null. */
   public record Server(String role, String uri, String version, boolean tls) {}
 
@@ -70,6 +73,7 @@ public record CheckFindings(
     private Catalog sourceCatalog = Catalog.EMPTY;
     private Optional<List<String>> replicatorsOnSource = Optional.empty();
     private boolean setUp;
+private DecoderChoice decoding;
 
     /** The replicator that each head and copy belongs to, if any. */
     private final Map<DatabaseUri, String> owners = new LinkedHashMap<>();
@@ -88,7 +92,7 @@ public record CheckFindings(
         errors.addAll(e.problems());
       }
       if (config.source() instanceof DatabaseUri uri) {
-        visit("source", uri, this::source);
+        visit("source", uri, (scope, session) -> { source(scope, session); decoder(Database.source(uri), session); });
       }
       for (Site site : config.sites()) {
         errors.addAll(new SiteLocaleCheck(site).problems());
@@ -100,7 +104,7 @@ public record CheckFindings(
       }
       leftovers();
       nodes();
-      return new CheckFindings(setUp, servers, List.copyOf(errors), List.copyOf(warnings));
+      return new CheckFindings(setUp, servers, decoding, List.copyOf(errors), List.copyOf(warnings));
     }
 
     private void visit(String role, DatabaseUri uri, Check look) {
@@ -142,7 +146,7 @@ public record CheckFindings(
     private void source(Scope scope, Session session) throws SQLException {
       warnings.addAll(Source.of(config).advice(scope));
       warnings.addAll(SequenceAdvice.warnings(session));
-      warnings.addAll(PhysicalDecodingAdvice.warnings(session, config.decoding()));
+      
       replicatorsOnSource =
           Optional.of(
               SourceObjects.find(session).stream().map(SourceObjects.Found::replicator).toList());
@@ -160,6 +164,11 @@ public record CheckFindings(
               .describeAllSteadily(session)
               .applyTo(Catalog.EMPTY)
               .catalog();
+    }
+
+    private void decoder(Database source, Session session) throws SQLException {
+      decoding = DecoderChoice.find(source, session, config.decoding(), sourceCatalog.tables().stream().map(Table::id).toList());
+      warnings.addAll(decoding.warnings(session, config.decoding()));
     }
 
     /** On an empty database, tries to create the source's types. One in use already has them. */

@@ -43,6 +43,9 @@ final class CheckCommand implements Callable<Integer> {
               : "PostgreSQL " + server.version() + (server.tls() ? ", TLS" : "");
       text.append(("%-" + width + "s  %s  (%s)%n").formatted(server.role(), server.uri(), found));
     }
+    if (findings.decoding() != null) {
+      text.append("%nDecoder %s. %s%n".formatted(findings.decoding().decoder(), findings.decoding().reason()));
+    }
     findings.warnings().forEach(warning -> text.append("\nWARNING: " + warning + "\n"));
     findings.errors().forEach(error -> text.append("\nERROR: " + error + "\n"));
     return text + "\n" + verdict(findings) + "\n";

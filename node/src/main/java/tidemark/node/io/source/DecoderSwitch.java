@@ -1,10 +1,16 @@
 package tidemark.node.io.source;
 
+import tidemark.node.base.postgres.Session;
+import java.sql.SQLException;
+import tidemark.node.base.postgres.Database;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.task.Scope;
 
 /** Lets another decoder take turns with the source's own logical decoding. */
 public interface DecoderSwitch {
+  /** Whether the other decoder is to be tried on this server. Asked before each stream. */
+  boolean suits(Database source, Session session) throws SQLException;
+
   /** Wraps a logical stream that has just been started, and holds the slot. */
   Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first);
 

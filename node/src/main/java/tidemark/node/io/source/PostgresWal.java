@@ -255,7 +255,7 @@ final class PostgresWal implements Source.Wal {
 
   /** The caller has to ask {@code session} something afterwards, to see that it is still alive. */
   private Source.Stream start(Scope owner, Lsn from) throws SQLException {
-    if (decoderSwitch.isEmpty()) {
+    if (decoderSwitch.isEmpty() || !decoderSwitch.get().suits(database, session)) {
       return startLogical(owner, session, from);
     }
     // An ordinary session takes over from the examining one, which occupies a walsender.

@@ -116,12 +116,12 @@ public final class CaptureRole {
 
   /** Must be called before this leader's warnings replace those of the last one. */
   private Optional<DecoderSwitch> decoderSwitch(CaptureWarnings warnings) throws Exception {
-    if (config.decoding() != Decoding.PHYSICAL || !(config.source() instanceof DatabaseUri)) {
+    if (config.decoding() == Decoding.LOGICAL || !(config.source() instanceof DatabaseUri)) {
       return Optional.empty();
     }
     CaptureWarnings.Messages earlier = CaptureWarnings.read(zooKeeper);
     return Optional.of(
-        new PhysicalDecoding(
+        new PhysicalDecoding(config.decoding(),
             earlier.decoding(), self.dataDir().resolve(StoredCatalogs.FOLDER), warnings::decoding));
   }
 

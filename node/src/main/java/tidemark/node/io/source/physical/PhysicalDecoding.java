@@ -1,5 +1,9 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.node.base.config.Decoding;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import java.sql.SQLException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,7 +20,7 @@ import tidemark.node.io.source.SlotAccess;
 import tidemark.node.io.source.Source;
 
 /**
- * {@code decoding = "physical"} for one capture leader. It outlives the leader's attempts and their
+ * {@code decoding = "physical"} or {@code "auto"} for one capture leader. It outlives the leader's attempts and their
  * streams, so the back-off does too. It serializes access to the {@link HandoverPolicy}, and logs
  * and reports each change.
  */
@@ -33,6 +37,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
   private final RateLimitedLog obstacles = new RateLimitedLog(LOG);
   private final Consumer<DecoderStatus> observer;
   private final Path catalogFolder;
+private final Decoding chosen;
 
   /**
    * Reports the first status at once.
@@ -41,9 +46,9 @@ public final class PhysicalDecoding implements DecoderSwitch {
    * @param catalogFolder for the {@link StoredCatalogs}
    * @param observer is told each new status, and must not block
    */
-  public PhysicalDecoding(
+  public PhysicalDecoding(Decoding chosen,
       DecoderStatus earlier, Path catalogFolder, Consumer<DecoderStatus> observer) {
-    this.observer = observer;
+    this.chosen = chosen; this.observer = observer;
     this.catalogFolder = catalogFolder;
     if (!earlier.mismatch().isEmpty()) {
       policy.turnOff(earlier.mismatch());
@@ -52,7 +57,25 @@ public final class PhysicalDecoding implements DecoderSwitch {
   }
 
   @Override
-  public Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first) {
+  public boolean suits(Database source, Session session) throws SQLException {
+    Optional<String> obstacle = isAuto() ? PhysicalRequirements.loginObstacle(source) : Optional.empty();
+    if (obstacle.isEmpty()) {
+      obstacle = PhysicalRequirements.serverObstacle(session);
+    }
+    ruleOut(obstacle);
+    return obstacle.isEmpty();
+  }
+
+  private synchronized void ruleOut(Optional<String> obstacle) {
+    obstacle.ifPresent(reason -> LOG.info("the source's walsender decodes the WAL. {}", reason));
+    policy.ruleOut(obstacle);
+    report();
+  }
+
+  /** Whether a type without a printer keeps the decoder from starting, and not only from those rows. */
+  boolean isAuto() { return chosen == Decoding.AUTO; }
+
+  @Override public Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first) {
     return new SwitchingStream(scope, this, access, first);
   }
 
@@ -81,6 +104,10 @@ public final class PhysicalDecoding implements DecoderSwitch {
   synchronized void gaveUp(String reason, Lsn readUpTo, Lsn delivered) {
     if (policy.state() == HandoverPolicy.State.PHYSICAL) {
       LOG.info("the walsender takes over at {}: {}", delivered, reason);
+    } else if (isAuto()) {
+      if (policy.state() == HandoverPolicy.State.PREPARING) {
+        LOG.info("the source's walsender decodes the WAL. {}", reason);
+      }
     } else if (policy.state() != HandoverPolicy.State.TURNED_OFF) {
       obstacles.warn(
           reason.replaceAll("\\p{XDigit}+/\\p{XDigit}+", ""),

@@ -1,5 +1,6 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.core.wal.catalog.Layouts;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -64,6 +65,7 @@ final class PhysicalReader {
   private final Scope scope;
   private final SlotAccess access;
   private final StoredCatalogs stored;
+private final boolean needsEveryType;
   private final EventQueue queue = new EventQueue();
   private final EventQueue.Taker taker = queue.new Taker(LARGEST_ROW_BYTES);
   private volatile Lsn walsenderPosition;
@@ -85,8 +87,9 @@ final class PhysicalReader {
   private Lsn decoded = Lsn.ZERO;
 
   private PhysicalReader(
-      Scope scope, SlotAccess access, Lsn walsenderPosition, Path catalogFolder) {
-    stored = scope.own(new StoredCatalogs(catalogFolder));
+      Scope scope, SlotAccess access, Lsn walsenderPosition, PhysicalDecoding decoding) {
+    stored = scope.own(new StoredCatalogs(decoding.catalogFolder()));
+needsEveryType = decoding.isAuto();
     this.scope = scope;
     this.access = access;
     this.walsenderPosition = walsenderPosition;
@@ -99,8 +102,8 @@ final class PhysicalReader {
       Source.Stream walsender,
       Lsn delivered,
       HandoverPolicy.NextTry due,
-      Path catalogFolder) {
-    PhysicalReader reader = new PhysicalReader(scope, access, delivered, catalogFolder);
+      PhysicalDecoding decoding) {
+    PhysicalReader reader = new PhysicalReader(scope, access, delivered, decoding);
     scope.spawn(
         "physical decoder",
         () -> {
@@ -145,12 +148,16 @@ final class PhysicalReader {
   private void decode() throws SQLException, InterruptedException {
     session = access.open(scope, "catalogs");
     SlotPosition slot = slotPosition(); // Before the new walsender has moved it.
-    SlotAdvancer.checkPossible(session);
+    
     CatalogReader.checkServer(session);
     if (!resumeCatalogs(slot)) {
       readCatalogs();
     }
+    if (needsEveryType) {
+      requirePrinters(catalogs.committed());
+    }
     standbys = new StandbyLimit(session, access.slot(), catalogs.server().majorVersion());
+    scope.spawn("watching the standbys", standbys::keepAsking);
     WalDecoder decoder =
         new WalDecoder(catalogs, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
     stream(
@@ -164,6 +171,14 @@ final class PhysicalReader {
           publishProgress(false);
           shortenStoredCatalogs();
         });
+  }
+
+  private void requirePrinters(Layouts layouts) {
+    Optional<String> obstacle = layouts.obstacleIn(layouts.publishedTables());
+    if (obstacle.isPresent()) {
+      stored.discard(); // They will not be followed.
+      throw new UndecodableWalException(UndecodableWalException.Reason.UNSUPPORTED_TYPE, obstacle.get());
+    }
   }
 
   /** Returns whether the stored catalogs are of use. */

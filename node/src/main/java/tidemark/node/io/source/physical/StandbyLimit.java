@@ -15,13 +15,20 @@ final class StandbyLimit {
   private static final int FIRST_VERSION_WITH_SETTING = 17;
 
   /** For this long an answer that there is no limit is trusted, although the setting can change. */
-  private static final long UNLIMITED_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long UNLIMITED_NANOS = Duration.ofMillis(200).toNanos();
 
-  private final Session session;
+  private static final Duration ASKING_INTERVAL = Duration.ofMillis(100);
+
+  /** A source that has written nothing for this long is left alone. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private record Answer(Lsn limit, long askedNanos) {}
+
+private final Session session;
   private final String slot;
   private final boolean hasSetting;
-  private Lsn limit = Lsn.ZERO;
-  private long askedNanos;
+  private volatile Answer latest = new Answer(Lsn.ZERO, 0);
+private volatile long wantedNanos = System.nanoTime();
 
   StandbyLimit(Session session, String slot, int majorVersion) {
     this.session = session;
@@ -35,10 +42,31 @@ final class StandbyLimit {
       return wanted;
     }
     long now = System.nanoTime();
-    if (limit.equals(Lsn.MAX) ? now - askedNanos > UNLIMITED_NANOS : limit.bits() < wanted) {
-      limit = session.first(QUERY, row -> row.getString(1), slot).map(Lsn::parse).orElse(Lsn.MAX);
-      askedNanos = System.nanoTime();
+    wantedNanos = now;
+    Answer known = latest;
+    if (known.limit().equals(Lsn.MAX) ? now - known.askedNanos() > UNLIMITED_NANOS : known.limit().bits() < wanted) {
+      known = ask();
     }
-    return Math.min(wanted, limit.bits());
+    return Math.min(wanted, known.limit().bits());
+  }
+
+  /** Renews the answer that there is no limit, so that no commit has to wait for it. */
+  void keepAsking() throws InterruptedException {
+    try {
+      for (; hasSetting; Thread.sleep(ASKING_INTERVAL.toMillis())) {
+        if (latest.limit().equals(Lsn.MAX) && System.nanoTime() - wantedNanos < IDLE_NANOS) {
+          ask();
+        }
+      }
+    } catch (SQLException e) {
+      // The answer grows old, and the decoder meets the same error when it asks.
+    }
+  }
+
+  private synchronized Answer ask() throws SQLException {
+    long now = System.nanoTime();
+    Answer answer = new Answer(session.first(QUERY, row -> row.getString(1), slot).map(Lsn::parse).orElse(Lsn.MAX), now);
+    latest = answer;
+    return answer;
   }
 }

@@ -148,7 +148,7 @@ final class SwitchingStream implements Source.Stream {
                         walsender,
                         splice.delivered(),
                         next,
-                        decoding.catalogFolder()));
+                        decoding));
   }
 
   @Override

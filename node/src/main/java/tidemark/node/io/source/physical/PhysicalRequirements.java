@@ -1,0 +1,58 @@
+package tidemark.node.io.source.physical;
+
+import tidemark.node.base.postgres.Session;
+import java.util.Optional;
+import java.sql.SQLException;
+import java.util.Map;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.node.base.task.Scope;
+import java.util.List;
+import tidemark.node.base.postgres.Database;
+/** What the physical decoder needs of a source. Each obstacle is a sentence for the operator. */
+final class PhysicalRequirements {
+  private static final Map<String, String> AS_STANDBY = Map.of("replication", "true", "preferQueryMode", "simple");
+
+  private PhysicalRequirements() {}
+
+  /**
+   * Any role that may decode one database can stream the WAL of all. Only a line for {@code
+   * replication} in {@code pg_hba.conf} shows that the administrator means it to.
+   */
+  static Optional<String> loginObstacle(Database source) {
+    try {
+      source.tryLogin("check", AS_STANDBY);
+      return Optional.empty();
+    } catch (SQLException e) {
+      return Optional.of("The source does not let Tidemark's role log in for physical replication: " + Database.firstLine(e));
+    }
+  }
+
+  static Optional<String> serverObstacle(Session session) throws SQLException {
+    try {
+      SlotAdvancer.checkPossible(session);
+      CatalogReader.checkServer(session);
+      return Optional.empty();
+    } catch (UndecodableWalException e) {
+      return Optional.of(e.detail());
+    }
+  }
+
+  /** Asks for the stream at the end of the WAL, and reads none of it. */
+  static Optional<String> streamObstacle(Database source) {
+    try (Scope scope = new Scope()) {
+      Session session = source.open(scope, "check", Map.of("replication", "database", "preferQueryMode", "simple"));
+      new PhysicalWalStream(session, session.lsn("SELECT pg_current_wal_flush_lsn()")).heartbeat();
+      return Optional.empty();
+    } catch (SQLException e) {
+      return Optional.of(PhysicalFailure.of("Streaming the physical WAL", e).reason());
+    }
+  }
+
+  static Optional<String> tableObstacle(Session session, List<Integer> tables) throws SQLException {
+    try {
+      return CatalogReader.follow(CatalogReader.read(session, List.of())).committed().obstacleIn(tables);
+    } catch (UndecodableWalException e) {
+      return Optional.of(e.detail());
+    }
+  }
+}
