@@ -25,8 +25,8 @@ public final class HandoverPolicy {
     PREPARING,
     PHYSICAL,
     BACKING_OFF,
-/** The source is not fit for the physical decoder, which therefore does not try. */
-RULED_OUT,
+    /** The source is not fit for the physical decoder, which therefore does not try. */
+    RULED_OUT,
     TURNED_OFF
   }
 
@@ -164,7 +164,7 @@ RULED_OUT,
           case PHYSICAL -> "physical decoding is enabled, and can decode all of the current WAL";
           case BACKING_OFF -> "the physical decoder gave up and will try again: " + obstacle;
           case RULED_OUT -> "the physical decoder cannot be used: " + obstacle;
-case TURNED_OFF -> "the physical decoder was turned off by its audit";
+          case TURNED_OFF -> "the physical decoder was turned off by its audit";
         };
     return new DecoderStatus(
         state == State.PHYSICAL ? DecoderStatus.PHYSICAL : DecoderStatus.LOGICAL,

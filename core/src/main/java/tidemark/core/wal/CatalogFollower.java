@@ -127,7 +127,9 @@ public final class CatalogFollower {
   }
 
   /** The tables as the commits that have been followed leave them. */
-  public Layouts committed() { return catalogs.seenBy(0); }
+  public Layouts committed() {
+    return catalogs.seenBy(0);
+  }
 
   public Server server() {
     return server;

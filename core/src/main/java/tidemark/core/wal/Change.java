@@ -87,7 +87,8 @@ sealed interface Change {
 
     @Override
     public SourceEvent print(WalEvent.Context context, RowPrinter printer) {
-      return new SourceEvent(new WalEvent.Truncate(context, at, tables.stream().map(TableLayout::oid).toList()), at);
+      return new SourceEvent(
+          new WalEvent.Truncate(context, at, tables.stream().map(TableLayout::oid).toList()), at);
     }
   }
 

@@ -1,10 +1,10 @@
 package tidemark.core.wal;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.wal.Change.Row.Kind;
@@ -215,7 +215,8 @@ final class ChangeDecoder {
       List<TableLayout> published =
           IntStream.range(0, count)
               .mapToObj(i -> record.mainInt32(TRUNCATE_BYTES + 4 * i))
-              .map(layouts::published).filter(Objects::nonNull)
+              .map(layouts::published)
+              .filter(Objects::nonNull)
               .toList();
       if (!published.isEmpty()) {
         transaction.add(new Change.Truncate(record.xid(), new Lsn(record.start()), published));

@@ -95,9 +95,11 @@ final class EventWriter {
 
   private void send(Change change, WalEvent.Context context, Map<Integer, TableLayout> known) {
     if (change instanceof Change.Row row) {
-      describe(row.table(), context, known); } else if (change instanceof Change.Truncate truncate) {
+      describe(row.table(), context, known);
+    } else if (change instanceof Change.Truncate truncate) {
       // A description can close a table, and both decoders must do that at the same commit.
-      truncate.tables().forEach(table -> describe(table, context, known)); }
+      truncate.tables().forEach(table -> describe(table, context, known));
+    }
     enqueue(new Unprinted(context, change));
   }
 

@@ -3,6 +3,7 @@ package tidemark.core.handover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tidemark.core.handover.HandoverPolicy.Candidate;
@@ -92,6 +93,20 @@ class HandoverPolicyTest {
     assertThat(policy.walsenderStarted(later))
         .contains(
             new HandoverPolicy.NextTry(HandoverPolicy.FIRST_PAUSE.multipliedBy(2), new Lsn(101)));
+  }
+
+  @Test
+  void aSourceThatIsRuledOutLeavesItsBacklogToTheWalsenderUntilTheNextStreamFindsItFit() {
+    policy.ruleOut(Optional.of("no login"));
+    assertThat(policy.expectsPhysical()).isFalse();
+    assertThat(policy.status().reason()).contains("no login");
+    policy.ruleOut(Optional.empty());
+    assertThat(policy.expectsPhysical()).isTrue();
+
+    policy.turnOff("a difference");
+    policy.ruleOut(Optional.of("no login"));
+    policy.ruleOut(Optional.empty());
+    assertThat(policy.walsenderStarted(0)).isEmpty();
   }
 
   @Test

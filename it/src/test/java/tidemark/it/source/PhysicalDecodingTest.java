@@ -1,7 +1,5 @@
 package tidemark.it.source;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -12,6 +10,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -180,16 +180,20 @@ class PhysicalDecodingTest {
       String databases = "local all all trust\nhost all all 127.0.0.1/32 trust\n";
       Files.writeString(hba, databases);
       source.execute("SELECT pg_reload_conf()");
-      try (Replication replication = Replication.between(source, Servers.newDatabase(), cluster -> cluster.set("decoding", "auto"))) {
+      try (Replication replication =
+          Replication.between(
+              source, Servers.newDatabase(), cluster -> cluster.set("decoding", "auto"))) {
         assertLogicalBecause(replication, "log in for physical replication");
 
         Files.writeString(hba, databases + "host replication all 127.0.0.1/32 trust\n");
         source.execute("SELECT pg_reload_conf()");
         replication.run().restart();
         awaitPhysical(replication);
-        assertThat(finish(replication.cluster().command("check"), 0)).contains("Decoder physical", "the WAL of every database");
+        assertThat(finish(replication.cluster().command("check"), 0))
+            .contains("Decoder physical", "the WAL of every database");
 
-        replication.assertSameAfter("ALTER TABLE t ADD seen pg_snapshot", "INSERT INTO t (seen) VALUES ('10:20:')");
+        replication.assertSameAfter(
+            "ALTER TABLE t ADD seen pg_snapshot", "INSERT INTO t (seen) VALUES ('10:20:')");
         assertLogicalBecause(replication, "In table public.t, the type pg_snapshot has no printer");
 
         replication.assertSameAfter("ALTER TABLE t DROP seen");
@@ -202,12 +206,14 @@ class PhysicalDecodingTest {
     replication.assertSameAfter("INSERT INTO t DEFAULT VALUES");
     eventually(() -> assertThat(decoding(replication).path("reason").asText()).contains(reason));
     assertThat(replication.source().rows(PHYSICAL_READER)).isEmpty();
-    assertThat(finish(replication.cluster().command("check"), 0)).contains("Decoder logical", reason).doesNotContain("the WAL of every database");
+    assertThat(finish(replication.cluster().command("check"), 0))
+        .contains("Decoder logical", reason)
+        .doesNotContain("the WAL of every database");
   }
 
   /**
-   * A table is described before its TRUNCATE. If the commit closed the table for one
-   * decoder and not for the other, a restart could leave the channels with different barriers.
+   * A table is described before its TRUNCATE. If the commit closed the table for one decoder and
+   * not for the other, a restart could leave the channels with different barriers.
    */
   @SideBySide
   @Test

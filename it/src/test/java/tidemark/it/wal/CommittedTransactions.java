@@ -68,7 +68,14 @@ final class CommittedTransactions {
         text += " at " + update.at() + " from " + update.before().map(CommittedTransactions::quote);
       }
     } else if (content instanceof WalEvent.Truncate truncate) {
-      text += truncate.at() + " " + truncate.tables() + " described as " + truncate.tables().stream().map(table -> own.getOrDefault(table, relations.get(table))).toList();
+      text +=
+          truncate.at()
+              + " "
+              + truncate.tables()
+              + " described as "
+              + truncate.tables().stream()
+                  .map(table -> own.getOrDefault(table, relations.get(table)))
+                  .toList();
     } else if (content instanceof WalEvent.LogicalMessage message) {
       text +=
           message.at()

@@ -62,7 +62,11 @@ public final class Layouts {
   /** The OIDs of the published tables. */
   public List<Integer> publishedTables() {
     Set<Integer> ours = publications.get(publicationNames).oids();
-    return view.all(Catalog.PUBLICATION_REL).stream().filter(row -> ours.contains(row.int32("prpubid"))).map(row -> row.int32("prrelid")).sorted().toList();
+    return view.all(Catalog.PUBLICATION_REL).stream()
+        .filter(row -> ours.contains(row.int32("prpubid")))
+        .map(row -> row.int32("prrelid"))
+        .sorted()
+        .toList();
   }
 
   /** Why the rows of one of these tables may not be printable, as a sentence. */
@@ -70,13 +74,21 @@ public final class Layouts {
     return tables.stream()
         .filter(oid -> !view.where(Catalog.CLASS, "oid", oid).isEmpty())
         .map(oid -> table(oid, memberships(oid)))
-        .flatMap(table -> table.obstacle().or(() -> unprintableType(table)).map(why -> "In table %s, %s.".formatted(table.qualifiedName(), why)).stream())
+        .flatMap(
+            table ->
+                table
+                    .obstacle()
+                    .or(() -> unprintableType(table))
+                    .map(why -> "In table %s, %s.".formatted(table.qualifiedName(), why))
+                    .stream())
         .findFirst();
   }
 
   private static Optional<String> unprintableType(TableLayout table) {
-    return table.columns().stream().filter(column -> column.published() && !column.type().isSupported())
-        .map(column -> "the type " + column.type().name() + " has no printer").findFirst();
+    return table.columns().stream()
+        .filter(column -> column.published() && !column.type().isSupported())
+        .map(column -> "the type " + column.type().name() + " has no printer")
+        .findFirst();
   }
 
   /**

@@ -6,7 +6,9 @@ import java.util.Locale;
 
 /** Who decodes the source's WAL. */
 public enum Decoding {
-  /** Physical if the source lets Tidemark's role in as a standby, and all its types can be printed. */
+  /**
+   * Physical if the source lets Tidemark's role in as a standby, and all its types can be printed.
+   */
   AUTO,
   /** The source's walsender, with {@code pgoutput}. */
   LOGICAL,
@@ -18,7 +20,8 @@ public enum Decoding {
     return Arrays.stream(values())
         .filter(each -> each.toString().equals(text))
         .findAny()
-        .orElseThrow(() -> new IllegalArgumentException("Write \"auto\", \"logical\" or \"physical\"."));
+        .orElseThrow(
+            () -> new IllegalArgumentException("Write \"auto\", \"logical\" or \"physical\"."));
   }
 
   @JsonValue

@@ -1,7 +1,5 @@
 package tidemark.node.bootstrap.setup;
 
-import tidemark.node.io.source.physical.DecoderChoice;
-import tidemark.core.schema.Table;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -18,6 +16,7 @@ import java.util.function.UnaryOperator;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.core.schema.TextColumns;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
@@ -37,7 +36,7 @@ import tidemark.node.io.sequence.SequenceAdvice;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
-
+import tidemark.node.io.source.physical.DecoderChoice;
 
 /**
  * What {@code tidemark check} finds. {@link Preflight} checks only what a start requires; this also
@@ -47,7 +46,11 @@ import tidemark.node.io.source.objects.SourceObjects;
  * @param decoding null if the source is not a PostgreSQL server that answers
  */
 public record CheckFindings(
-    boolean setUp, List<Server> servers, DecoderChoice decoding, List<Problem> errors, List<Problem> warnings) {
+    boolean setUp,
+    List<Server> servers,
+    DecoderChoice decoding,
+    List<Problem> errors,
+    List<Problem> warnings) {
   /** It is written as JSON, so the version of a server that does not answer is null. */
   public record Server(String role, String uri, String version, boolean tls) {}
 
@@ -73,7 +76,7 @@ public record CheckFindings(
     private Catalog sourceCatalog = Catalog.EMPTY;
     private Optional<List<String>> replicatorsOnSource = Optional.empty();
     private boolean setUp;
-private DecoderChoice decoding;
+    private DecoderChoice decoding;
 
     /** The replicator that each head and copy belongs to, if any. */
     private final Map<DatabaseUri, String> owners = new LinkedHashMap<>();
@@ -92,7 +95,13 @@ private DecoderChoice decoding;
         errors.addAll(e.problems());
       }
       if (config.source() instanceof DatabaseUri uri) {
-        visit("source", uri, (scope, session) -> { source(scope, session); decoder(Database.source(uri), session); });
+        visit(
+            "source",
+            uri,
+            (scope, session) -> {
+              source(scope, session);
+              decoder(Database.source(uri), session);
+            });
       }
       for (Site site : config.sites()) {
         errors.addAll(new SiteLocaleCheck(site).problems());
@@ -104,7 +113,8 @@ private DecoderChoice decoding;
       }
       leftovers();
       nodes();
-      return new CheckFindings(setUp, servers, decoding, List.copyOf(errors), List.copyOf(warnings));
+      return new CheckFindings(
+          setUp, servers, decoding, List.copyOf(errors), List.copyOf(warnings));
     }
 
     private void visit(String role, DatabaseUri uri, Check look) {
@@ -146,7 +156,7 @@ private DecoderChoice decoding;
     private void source(Scope scope, Session session) throws SQLException {
       warnings.addAll(Source.of(config).advice(scope));
       warnings.addAll(SequenceAdvice.warnings(session));
-      
+
       replicatorsOnSource =
           Optional.of(
               SourceObjects.find(session).stream().map(SourceObjects.Found::replicator).toList());
@@ -167,7 +177,12 @@ private DecoderChoice decoding;
     }
 
     private void decoder(Database source, Session session) throws SQLException {
-      decoding = DecoderChoice.find(source, session, config.decoding(), sourceCatalog.tables().stream().map(Table::id).toList());
+      decoding =
+          DecoderChoice.find(
+              source,
+              session,
+              config.decoding(),
+              sourceCatalog.tables().stream().map(Table::id).toList());
       warnings.addAll(decoding.warnings(session, config.decoding()));
     }
 

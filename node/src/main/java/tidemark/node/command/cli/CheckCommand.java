@@ -44,7 +44,9 @@ final class CheckCommand implements Callable<Integer> {
       text.append(("%-" + width + "s  %s  (%s)%n").formatted(server.role(), server.uri(), found));
     }
     if (findings.decoding() != null) {
-      text.append("%nDecoder %s. %s%n".formatted(findings.decoding().decoder(), findings.decoding().reason()));
+      text.append(
+          "%nDecoder %s. %s%n"
+              .formatted(findings.decoding().decoder(), findings.decoding().reason()));
     }
     findings.warnings().forEach(warning -> text.append("\nWARNING: " + warning + "\n"));
     findings.errors().forEach(error -> text.append("\nERROR: " + error + "\n"));

@@ -1,9 +1,9 @@
 package tidemark.node.io.source;
 
-import tidemark.node.base.postgres.Session;
 import java.sql.SQLException;
-import tidemark.node.base.postgres.Database;
 import tidemark.core.log.Lsn;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 
 /** Lets another decoder take turns with the source's own logical decoding. */

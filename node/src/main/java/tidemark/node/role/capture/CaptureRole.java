@@ -121,8 +121,11 @@ public final class CaptureRole {
     }
     CaptureWarnings.Messages earlier = CaptureWarnings.read(zooKeeper);
     return Optional.of(
-        new PhysicalDecoding(config.decoding(),
-            earlier.decoding(), self.dataDir().resolve(StoredCatalogs.FOLDER), warnings::decoding));
+        new PhysicalDecoding(
+            config.decoding(),
+            earlier.decoding(),
+            self.dataDir().resolve(StoredCatalogs.FOLDER),
+            warnings::decoding));
   }
 
   /** One attempt, which runs until something in its scope fails. */

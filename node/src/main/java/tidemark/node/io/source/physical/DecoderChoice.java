@@ -1,13 +1,14 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.core.handover.DecoderStatus;
-import tidemark.node.base.postgres.Session;
-import java.util.Optional;
 import java.sql.SQLException;
-import tidemark.core.Problem;
-import tidemark.node.base.config.Decoding;
 import java.util.List;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.handover.DecoderStatus;
+import tidemark.node.base.config.Decoding;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+
 /**
  * Which decoder capture will use, as {@code tidemark check} finds by trying. It is written as JSON.
  *
@@ -18,31 +19,46 @@ public record DecoderChoice(String decoder, String reason) {
       "SELECT datname FROM pg_database WHERE NOT datistemplate AND datname <> current_database() ORDER BY 1 LIMIT 10";
 
   /** Changes nothing. {@code tables} are the OIDs of those that are replicated. */
-  public static DecoderChoice find(Database source, Session session, Decoding chosen, List<Integer> tables) throws SQLException {
+  public static DecoderChoice find(
+      Database source, Session session, Decoding chosen, List<Integer> tables) throws SQLException {
     if (chosen == Decoding.LOGICAL) {
       return new DecoderChoice(DecoderStatus.LOGICAL, "The setting \"decoding\" asks for it.");
     }
     boolean auto = chosen == Decoding.AUTO;
-    Optional<String> obstacle = auto ? PhysicalRequirements.loginObstacle(source) : Optional.empty();
+    Optional<String> obstacle =
+        auto ? PhysicalRequirements.loginObstacle(source) : Optional.empty();
     if (obstacle.isEmpty()) {
-      obstacle = PhysicalRequirements.serverObstacle(session).or(() -> PhysicalRequirements.streamObstacle(source));
+      obstacle =
+          PhysicalRequirements.serverObstacle(session)
+              .or(() -> PhysicalRequirements.streamObstacle(source));
     }
     if (obstacle.isPresent()) {
       return new DecoderChoice(DecoderStatus.LOGICAL, obstacle.get());
     }
     return PhysicalRequirements.tableObstacle(session, tables)
-        .map(table -> auto ? new DecoderChoice(DecoderStatus.LOGICAL, table) : new DecoderChoice(DecoderStatus.PHYSICAL, table + " The walsender takes over at such rows."))
-        .orElse(new DecoderChoice(DecoderStatus.PHYSICAL, "The source streams its WAL to Tidemark's role, and every type can be printed."));
+        .map(
+            table ->
+                auto
+                    ? new DecoderChoice(DecoderStatus.LOGICAL, table)
+                    : new DecoderChoice(
+                        DecoderStatus.PHYSICAL, table + " The walsender takes over at such rows."))
+        .orElse(
+            new DecoderChoice(
+                DecoderStatus.PHYSICAL,
+                "The source streams its WAL to Tidemark's role, and every type can be printed."));
   }
 
   public List<Problem> warnings(Session session, Decoding chosen) throws SQLException {
     if (decoder.equals(DecoderStatus.PHYSICAL)) {
       return List.of(everyDatabase(session));
     }
-    return chosen != Decoding.PHYSICAL ? List.of() : List.of(new Problem(
-        "physical decoding cannot be used with this source, so its walsender will decode",
-        "The reason: " + reason,
-        "Remove the cause, or set decoding = \"logical\"."));
+    return chosen != Decoding.PHYSICAL
+        ? List.of()
+        : List.of(
+            new Problem(
+                "physical decoding cannot be used with this source, so its walsender will decode",
+                "The reason: " + reason,
+                "Remove the cause, or set decoding = \"logical\"."));
   }
 
   private static Problem everyDatabase(Session session) throws SQLException {
@@ -50,7 +66,8 @@ public record DecoderChoice(String decoder, String reason) {
     return new Problem(
         "with physical decoding, capture receives the WAL of every database of the source's server",
         "That includes excluded tables, the roles' password hashes%s. Tidemark neither stores nor logs it."
-            .formatted(others.isEmpty() ? "" : ", and these databases: " + String.join(", ", others)),
+            .formatted(
+                others.isEmpty() ? "" : ", and these databases: " + String.join(", ", others)),
         "Protect the capture nodes and their connections as you would a standby, or set decoding = \"logical\".");
   }
 }

@@ -1,10 +1,7 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.node.base.config.Decoding;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.Session;
-import java.sql.SQLException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -14,15 +11,18 @@ import tidemark.core.handover.DecoderStatus;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.Decoding;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.DecoderSwitch;
 import tidemark.node.io.source.SlotAccess;
 import tidemark.node.io.source.Source;
 
 /**
- * {@code decoding = "physical"} or {@code "auto"} for one capture leader. It outlives the leader's attempts and their
- * streams, so the back-off does too. It serializes access to the {@link HandoverPolicy}, and logs
- * and reports each change.
+ * {@code decoding = "physical"} or {@code "auto"} for one capture leader. It outlives the leader's
+ * attempts and their streams, so the back-off does too. It serializes access to the {@link
+ * HandoverPolicy}, and logs and reports each change.
  */
 public final class PhysicalDecoding implements DecoderSwitch {
   private static final Logger LOG = LoggerFactory.getLogger(PhysicalDecoding.class);
@@ -37,7 +37,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
   private final RateLimitedLog obstacles = new RateLimitedLog(LOG);
   private final Consumer<DecoderStatus> observer;
   private final Path catalogFolder;
-private final Decoding chosen;
+  private final Decoding chosen;
 
   /**
    * Reports the first status at once.
@@ -46,9 +46,13 @@ private final Decoding chosen;
    * @param catalogFolder for the {@link StoredCatalogs}
    * @param observer is told each new status, and must not block
    */
-  public PhysicalDecoding(Decoding chosen,
-      DecoderStatus earlier, Path catalogFolder, Consumer<DecoderStatus> observer) {
-    this.chosen = chosen; this.observer = observer;
+  public PhysicalDecoding(
+      Decoding chosen,
+      DecoderStatus earlier,
+      Path catalogFolder,
+      Consumer<DecoderStatus> observer) {
+    this.chosen = chosen;
+    this.observer = observer;
     this.catalogFolder = catalogFolder;
     if (!earlier.mismatch().isEmpty()) {
       policy.turnOff(earlier.mismatch());
@@ -58,7 +62,8 @@ private final Decoding chosen;
 
   @Override
   public boolean suits(Database source, Session session) throws SQLException {
-    Optional<String> obstacle = isAuto() ? PhysicalRequirements.loginObstacle(source) : Optional.empty();
+    Optional<String> obstacle =
+        isAuto() ? PhysicalRequirements.loginObstacle(source) : Optional.empty();
     if (obstacle.isEmpty()) {
       obstacle = PhysicalRequirements.serverObstacle(session);
     }
@@ -72,10 +77,15 @@ private final Decoding chosen;
     report();
   }
 
-  /** Whether a type without a printer keeps the decoder from starting, and not only from those rows. */
-  boolean isAuto() { return chosen == Decoding.AUTO; }
+  /**
+   * Whether a type without a printer keeps the decoder from starting, and not only from those rows.
+   */
+  boolean isAuto() {
+    return chosen == Decoding.AUTO;
+  }
 
-  @Override public Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first) {
+  @Override
+  public Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first) {
     return new SwitchingStream(scope, this, access, first);
   }
 

@@ -1,9 +1,7 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.core.wal.catalog.Layouts;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +18,7 @@ import tidemark.core.wal.CatalogFollower;
 import tidemark.core.wal.PendingEvent;
 import tidemark.core.wal.WalDecoder;
 import tidemark.core.wal.catalog.CatalogSnapshot;
+import tidemark.core.wal.catalog.Layouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -65,7 +64,7 @@ final class PhysicalReader {
   private final Scope scope;
   private final SlotAccess access;
   private final StoredCatalogs stored;
-private final boolean needsEveryType;
+
   private final EventQueue queue = new EventQueue();
   private final EventQueue.Taker taker = queue.new Taker(LARGEST_ROW_BYTES);
   private volatile Lsn walsenderPosition;
@@ -73,11 +72,13 @@ private final boolean needsEveryType;
   private volatile Optional<PhysicalFailure> failure = Optional.empty();
   private volatile long readUpTo;
   private volatile boolean atWork;
+  private volatile boolean needsWalsender;
 
   /** Whether capture's thread has looked at this reader since it was last woken. */
   private volatile boolean noticed = true;
 
   // For the reader's own thread.
+  private boolean hasToCheckTypes;
   private Session session;
   private CatalogFollower catalogs;
   private Lsn readFrom;
@@ -89,7 +90,7 @@ private final boolean needsEveryType;
   private PhysicalReader(
       Scope scope, SlotAccess access, Lsn walsenderPosition, PhysicalDecoding decoding) {
     stored = scope.own(new StoredCatalogs(decoding.catalogFolder()));
-needsEveryType = decoding.isAuto();
+    hasToCheckTypes = decoding.isAuto();
     this.scope = scope;
     this.access = access;
     this.walsenderPosition = walsenderPosition;
@@ -104,6 +105,7 @@ needsEveryType = decoding.isAuto();
       HandoverPolicy.NextTry due,
       PhysicalDecoding decoding) {
     PhysicalReader reader = new PhysicalReader(scope, access, delivered, decoding);
+    reader.needsWalsender = !due.pause().isZero() || !delivered.covers(due.notBefore());
     scope.spawn(
         "physical decoder",
         () -> {
@@ -148,14 +150,16 @@ needsEveryType = decoding.isAuto();
   private void decode() throws SQLException, InterruptedException {
     session = access.open(scope, "catalogs");
     SlotPosition slot = slotPosition(); // Before the new walsender has moved it.
-    
+
     CatalogReader.checkServer(session);
-    if (!resumeCatalogs(slot)) {
+    boolean resumed = resumeCatalogs(slot);
+    if (!resumed || !walsenderPosition.covers(deliverAfter)) {
+      needsWalsender = true;
+    }
+    if (!resumed) {
       readCatalogs();
     }
-    if (needsEveryType) {
-      requirePrinters(catalogs.committed());
-    }
+
     standbys = new StandbyLimit(session, access.slot(), catalogs.server().majorVersion());
     scope.spawn("watching the standbys", standbys::keepAsking);
     WalDecoder decoder =
@@ -177,7 +181,8 @@ needsEveryType = decoding.isAuto();
     Optional<String> obstacle = layouts.obstacleIn(layouts.publishedTables());
     if (obstacle.isPresent()) {
       stored.discard(); // They will not be followed.
-      throw new UndecodableWalException(UndecodableWalException.Reason.UNSUPPORTED_TYPE, obstacle.get());
+      throw new UndecodableWalException(
+          UndecodableWalException.Reason.UNSUPPORTED_TYPE, obstacle.get());
     }
   }
 
@@ -364,6 +369,10 @@ needsEveryType = decoding.isAuto();
   }
 
   private void publishProgress(boolean blocked) {
+    if (hasToCheckTypes && (blocked || decoded.covers(deliverAfter))) {
+      hasToCheckTypes = false;
+      requirePrinters(catalogs.committed());
+    }
     if (!atWork) {
       progress = Optional.of(new HandoverPolicy.Candidate(deliverAfter, decoded, blocked));
     }
@@ -376,6 +385,11 @@ needsEveryType = decoding.isAuto();
   void walsenderReached(Lsn delivered) {
     walsenderPosition = delivered;
     noticed = true;
+  }
+
+  /** False while it may yet take over just where the walsender was started. */
+  boolean needsWalsender() {
+    return needsWalsender;
   }
 
   /** How much of the WAL it has given to a decoder. */

@@ -1,16 +1,18 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.node.base.postgres.Session;
-import java.util.Optional;
 import java.sql.SQLException;
-import java.util.Map;
-import tidemark.core.wal.tuple.UndecodableWalException;
-import tidemark.node.base.task.Scope;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+
 /** What the physical decoder needs of a source. Each obstacle is a sentence for the operator. */
 final class PhysicalRequirements {
-  private static final Map<String, String> AS_STANDBY = Map.of("replication", "true", "preferQueryMode", "simple");
+  private static final Map<String, String> AS_STANDBY =
+      Map.of("replication", "true", "preferQueryMode", "simple");
 
   private PhysicalRequirements() {}
 
@@ -23,7 +25,9 @@ final class PhysicalRequirements {
       source.tryLogin("check", AS_STANDBY);
       return Optional.empty();
     } catch (SQLException e) {
-      return Optional.of("The source does not let Tidemark's role log in for physical replication: " + Database.firstLine(e));
+      return Optional.of(
+          "The source does not let Tidemark's role log in for physical replication: "
+              + Database.firstLine(e));
     }
   }
 
@@ -40,7 +44,9 @@ final class PhysicalRequirements {
   /** Asks for the stream at the end of the WAL, and reads none of it. */
   static Optional<String> streamObstacle(Database source) {
     try (Scope scope = new Scope()) {
-      Session session = source.open(scope, "check", Map.of("replication", "database", "preferQueryMode", "simple"));
+      Session session =
+          source.open(
+              scope, "check", Map.of("replication", "database", "preferQueryMode", "simple"));
       new PhysicalWalStream(session, session.lsn("SELECT pg_current_wal_flush_lsn()")).heartbeat();
       return Optional.empty();
     } catch (SQLException e) {
@@ -50,7 +56,9 @@ final class PhysicalRequirements {
 
   static Optional<String> tableObstacle(Session session, List<Integer> tables) throws SQLException {
     try {
-      return CatalogReader.follow(CatalogReader.read(session, List.of())).committed().obstacleIn(tables);
+      return CatalogReader.follow(CatalogReader.read(session, List.of()))
+          .committed()
+          .obstacleIn(tables);
     } catch (UndecodableWalException e) {
       return Optional.of(e.detail());
     }

@@ -24,11 +24,11 @@ final class StandbyLimit {
 
   private record Answer(Lsn limit, long askedNanos) {}
 
-private final Session session;
+  private final Session session;
   private final String slot;
   private final boolean hasSetting;
   private volatile Answer latest = new Answer(Lsn.ZERO, 0);
-private volatile long wantedNanos = System.nanoTime();
+  private volatile long wantedNanos = System.nanoTime();
 
   StandbyLimit(Session session, String slot, int majorVersion) {
     this.session = session;
@@ -44,7 +44,9 @@ private volatile long wantedNanos = System.nanoTime();
     long now = System.nanoTime();
     wantedNanos = now;
     Answer known = latest;
-    if (known.limit().equals(Lsn.MAX) ? now - known.askedNanos() > UNLIMITED_NANOS : known.limit().bits() < wanted) {
+    if (known.limit().equals(Lsn.MAX)
+        ? now - known.askedNanos() > UNLIMITED_NANOS
+        : known.limit().bits() < wanted) {
       known = ask();
     }
     return Math.min(wanted, known.limit().bits());
@@ -65,7 +67,10 @@ private volatile long wantedNanos = System.nanoTime();
 
   private synchronized Answer ask() throws SQLException {
     long now = System.nanoTime();
-    Answer answer = new Answer(session.first(QUERY, row -> row.getString(1), slot).map(Lsn::parse).orElse(Lsn.MAX), now);
+    Answer answer =
+        new Answer(
+            session.first(QUERY, row -> row.getString(1), slot).map(Lsn::parse).orElse(Lsn.MAX),
+            now);
     latest = answer;
     return answer;
   }

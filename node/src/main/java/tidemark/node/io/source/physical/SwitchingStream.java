@@ -1,11 +1,13 @@
 package tidemark.node.io.source.physical;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.Lsn;
@@ -28,6 +30,15 @@ final class SwitchingStream implements Source.Stream {
   /** Capture confirms its position only when an event arrives. */
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofMillis(200);
 
+  /**
+   * For so long a new stream takes nothing from the walsender, if the physical decoder can do
+   * without: only that one sees all DDL.
+   */
+  private static final Duration HEAD_START = Duration.ofSeconds(10);
+
+  private static final Duration HEAD_START_POLL = Duration.ofMillis(2);
+
+  private final long headStartEndNanos = System.nanoTime() + HEAD_START.toNanos();
   private final PhysicalDecoding decoding;
   private final SlotAccess access;
   private final StreamSplice splice;
@@ -66,7 +77,7 @@ final class SwitchingStream implements Source.Stream {
     return rollbacks.remove();
   }
 
-  /** Returns null after a handover. */
+  /** Returns null after a handover, or while the physical decoder has its head start. */
   private SourceEvent nextLogical() throws IOException, SQLException {
     if (reader.isPresent()) {
       PhysicalReader candidate = reader.get();
@@ -78,6 +89,12 @@ final class SwitchingStream implements Source.Stream {
         prepareReader();
       } else if (progress.isPresent() && decoding.takeOver(splice.delivered(), progress.get())) {
         switchToPhysical(candidate);
+        return null;
+      } else if (!candidate.needsWalsender() && System.nanoTime() - headStartEndNanos < 0) {
+        LockSupport.parkNanos(HEAD_START_POLL.toNanos());
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException();
+        }
         return null;
       }
     }
@@ -143,12 +160,7 @@ final class SwitchingStream implements Source.Stream {
             .map(
                 next ->
                     PhysicalReader.start(
-                        scope,
-                        access,
-                        walsender,
-                        splice.delivered(),
-                        next,
-                        decoding));
+                        scope, access, walsender, splice.delivered(), next, decoding));
   }
 
   @Override
