@@ -1,11 +1,13 @@
 package tidemark.core.apply;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
@@ -16,6 +18,7 @@ import tidemark.core.log.FrameItem;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.log.Tuple;
 import tidemark.core.log.ValueFragment;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
@@ -48,6 +51,7 @@ public final class Batch {
   /** Sorted, so that all transactions take their table locks in one order. */
   private final Map<Integer, TableWork> tables = new TreeMap<>();
 
+  private final Map<Integer, Revocation> revocations = new TreeMap<>();
   private final List<StagedChanges.Step> steps = new ArrayList<>();
   private final List<EarlyFragment> fragments = new ArrayList<>();
   private final List<LargeValue> consumed = new ArrayList<>();
@@ -82,6 +86,60 @@ public final class Batch {
                     || limit.mayLock().test(locks + locksOf(byId.get(table)))));
     full |= !admits;
     return admits;
+  }
+
+  /** Whether changes to all these tables are within the limit. */
+  boolean admitsAll(Set<Integer> ids) {
+    long more =
+        ids.stream().filter(id -> !locked.contains(id)).mapToLong(id -> locksOf(table(id))).sum();
+    return (effort == 0 && ids.size() <= 1)
+        || (effort < limit.effort() && limit.mayLock().test(locks + more));
+  }
+
+  Table table(int id) {
+    return byId.get(id);
+  }
+
+  /** The change's table, if the change fits its columns. */
+  Optional<Table> tableOf(Change change) {
+    return Optional.ofNullable(byId.get(change.table()))
+        .filter(table -> table.columns().size() == change.row().columns());
+  }
+
+  boolean quarantines(int table) {
+    return quarantined.containsKey(table);
+  }
+
+  /** See {@link Revocation}. */
+  void revoke(Table table, Tuple row, List<TagRange> ranges, Lsn neededAt) {
+    lock(table);
+    effort++;
+    revocations.computeIfAbsent(table.id(), id -> new Revocation(table)).add(row, ranges, neededAt);
+  }
+
+  private void lock(Table table) {
+    if (locked.add(table.id())) {
+      locks += locksOf(table);
+    }
+  }
+
+  /** They come before the writes. */
+  public Collection<Revocation> revocations() {
+    return revocations.values();
+  }
+
+  /** Whether it writes or revokes a slice of a {@link TagRange}. It has one at most. */
+  public boolean hasSlice() {
+    return earlyTag().isPresent()
+        || steps.stream().anyMatch(StoredTags.RemoveSlice.class::isInstance);
+  }
+
+  /** What stands for the commit of the rows that it writes early, if there are any. */
+  public Optional<Lsn> earlyTag() {
+    return steps.stream()
+        .filter(StoredTags.AddSlice.class::isInstance)
+        .map(step -> TagRange.asCommit(((StoredTags.AddSlice) step).slice().tag()))
+        .findAny();
   }
 
   /** Whether it has left a change for the next batch because of its limit. */
@@ -160,9 +218,7 @@ public final class Batch {
           "The change does not fit the columns of any table with OID " + change.table() + ".");
     }
     newestCommit = newestCommit.max(commit);
-    if (locked.add(table.id())) {
-      locks += locksOf(table);
-    }
+    lock(table);
     effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;
     if (change.kind() == Change.Kind.HAND_OVER) {
       add(new StagedChanges.HandOver(table, change.row(), change.handover(), timed));
@@ -211,6 +267,7 @@ public final class Batch {
   public Map<Integer, Lsn> firstCommits() {
     Map<Integer, Lsn> first = new TreeMap<>();
     tables.forEach((id, work) -> first.put(id, work.firstCommit()));
+    revocations.forEach((id, revocation) -> first.merge(id, revocation.neededAt(), Lsn::min));
     for (StagedChanges.Step step : steps) {
       if (step instanceof StagedChanges.HandOver hand) {
         first.merge(hand.table().id(), hand.commit().lsn(), Lsn::min);
@@ -223,6 +280,9 @@ public final class Batch {
   public Batch only(int table) {
     Batch alone = new Batch(catalog, byId);
     alone.fragments.addAll(fragments);
+    if (revocations.containsKey(table)) {
+      alone.revocations.put(table, revocations.get(table));
+    }
     if (tables.containsKey(table)) {
       alone.tables.put(table, tables.get(table));
     }

@@ -1,5 +1,7 @@
 package tidemark.core.apply;
 
+import java.util.List;
+import tidemark.core.log.Change;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -18,6 +20,19 @@ import tidemark.core.log.TimedLsn;
  */
 public record ChannelProgress(
     TimedLsn applied, long ordinal, long digest, TimedLsn resolved, Cursor cursor) {
+  /** A multiplier that spreads bits: 2^64 over the golden ratio. */
+  private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  /** Tells how many changes of each kind there are for each table. Digests are added up. */
+  static long digestOf(List<Change> changes) {
+    long sum = 0;
+    for (Change change : changes) {
+      long mixed = (((long) change.table() << 32) + change.kind().name().hashCode()) * ODD;
+      sum += (mixed ^ (mixed >>> 32)) * ODD;
+    }
+    return sum;
+  }
+
   /** A channel that holds the source's state at {@code copied}, and has read no frame. */
   public static ChannelProgress start(TimedLsn copied, QueueOffset queueStart) {
     return new ChannelProgress(copied, 0, 0, copied, Cursor.start(queueStart));

@@ -69,6 +69,10 @@ public interface StagedChanges {
 
   BarrierState barrierState(long barrier);
 
+  default StoredTags tags() {
+    return StoredTags.NONE;
+  }
+
   /** The stream's first chunk with a number above {@code after}. */
   Optional<Staged> nextChunk(int channel, long stream, long after);
 
@@ -81,6 +85,9 @@ public interface StagedChanges {
 
   /** A change to the staged data. A batch makes them in order, after its writes to rows. */
   sealed interface Step {}
+
+  /** See {@link StoredTags.Step}. */
+  non-sealed interface TagStep extends Step {}
 
   /** Stages a chunk, with nothing rolled back. */
   record Put(int channel, long number, FrameItem.Chunk chunk) implements Step {}

@@ -23,5 +23,9 @@ public record TableWrites(
     List<Version> inserted) {
 
   /** A reader at LSN c sees the version with {@code from <= c < to}. */
-  public record Version(Tuple row, Lsn from, Lsn to) {}
+  public record Version(Tuple row, Lsn from, Lsn to) {
+    public Version {
+      to = TagRange.asEnd(to);
+    }
+  }
 }

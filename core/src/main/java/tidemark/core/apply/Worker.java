@@ -30,9 +30,6 @@ public final class Worker {
    */
   private static final long HUGE_BYTES = 1 << 20;
 
-  /** A multiplier that spreads bits: 2^64 over the golden ratio. */
-  private static final long ODD = 0x9E3779B97F4A7C15L;
-
   /** Where a list of a part's changes comes from. */
   private enum Origin {
     DEFERRED_CHUNK,
@@ -44,6 +41,10 @@ public final class Worker {
   private final int channel;
   private final PendingFrames pendingFrames;
   private final Lsn published;
+  private final EarlyWriter early;
+
+  /** The last batch took all that was committed, so the next may be one for {@link #early}. */
+  private boolean caughtUp;
 
   // The progress so far. ChannelProgress and its Cursor say what each field means.
   private TimedLsn applied;
@@ -93,6 +94,7 @@ public final class Worker {
   public Worker(int channel, ChannelProgress recovered, Lsn published) {
     this.published = published;
     this.channel = channel;
+    early = new EarlyWriter(channel);
     pendingFrames = new PendingFrames(channel, recovered.cursor());
     applied = recovered.applied();
     ordinal = recovered.ordinal();
@@ -157,6 +159,19 @@ public final class Worker {
 
   /** Whether reading frames or {@link #fill} could get any further under this apply limit. */
   public boolean hasWork(ApplyLimit applyLimit) {
+    return hasQueuedWork(applyLimit) || hasEarlyWork();
+  }
+
+  /** Whether its next batch writes or revokes rows of a transaction that has not committed. */
+  public boolean writesEarlyNext(ApplyLimit applyLimit) {
+    return hasEarlyWork() && (caughtUp || !hasQueuedWork(applyLimit));
+  }
+
+  private boolean hasEarlyWork() {
+    return early.hasWork() && ordinal == 0 && !isAmidChunks() && !isAtBarrier();
+  }
+
+  private boolean hasQueuedWork(ApplyLimit applyLimit) {
     return (!pendingFrames.isEmpty() || received().frames() < applyLimit.tail().frames())
         && nextCommit().map(commit -> mayPass(commit, applyLimit)).orElse(true);
   }
@@ -182,11 +197,21 @@ public final class Worker {
     awaited = Optional.empty();
     room = maxBytes;
     currentLimit = applyLimit;
-    while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
-      // Each step finishes one item or one frame.
+    early.beginBatch(staged.tags());
+    if (writesEarlyNext(applyLimit) && early.fill(batch, staged, maxBytes, unpublished())) {
+      caughtUp = false;
+    } else {
+      while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
+        // Each step finishes one item or one frame.
+      }
+      caughtUp = !hasQueuedWork(applyLimit);
     }
     resolve(applyLimit);
     return new ChannelProgress(applied, ordinal, digest, resolved, cursor());
+  }
+
+  private Lsn unpublished() {
+    return new Lsn(currentLimit.gate().max(resolved).lsn().max(published).bits() + 1);
   }
 
   private ChannelProgress.Cursor cursor() {
@@ -255,6 +280,7 @@ public final class Worker {
       }
       attempt = writer;
       changeStage(batch, new StagedChanges.Clear(channel));
+      early.rollBackAll(batch);
     }
     Optional<FrameItem> next = pendingFrames.peek();
     if (next.isEmpty()) {
@@ -267,9 +293,9 @@ public final class Worker {
       }
     } else if (next.get() instanceof FrameItem.Chunk chunk) {
       changeStage(batch, new StagedChanges.Put(channel, pendingFrames.itemNumber(), chunk));
+      early.staged(chunk.stream());
     } else if (next.get() instanceof FrameItem.Rollback rollback) {
-      changeStage(
-          batch, new StagedChanges.RollBack(channel, rollback.stream(), rollback.savepoint()));
+      rollBack(rollback.stream(), rollback.savepoint(), batch);
     } else {
       throw new CorruptException(
           "a frame of channel " + channel,
@@ -279,13 +305,39 @@ public final class Worker {
     return true;
   }
 
+  private void rollBack(long stream, int savepoint, Batch batch) {
+    changeStage(batch, new StagedChanges.RollBack(channel, stream, savepoint));
+    if (early.rollBack(stream, savepoint, batch)) {
+      room = 0; // A write that met these rows now would take them for live, and kill the rest too.
+    }
+  }
+
+  /**
+   * Counts what was written early as applied. Returns whether this batch may go on with the part.
+   */
+  private boolean commitEarlyRows(FrameItem.Part part, Batch batch, StagedChanges staged) {
+    if (early.isUncertainOf(part.stream())) {
+      return false;
+    }
+    Optional<TagRange.Slice> written =
+        early.commit(part.stream(), part.commit().lsn(), batch, staged.tags());
+    if (written.isPresent()) {
+      Invariant.check(ordinal == 0, "nothing is written early amid a part");
+      ordinal = written.get().changes();
+      passed = ordinal;
+      digest = written.get().digest();
+      passedDigest = digest;
+    }
+    return written.isEmpty();
+  }
+
   /** Returns whether the part is finished. */
   private boolean applyPart(FrameItem.Part part, Batch batch, StagedChanges staged) {
     boolean streamed = part.stream() != FrameItem.NO_STREAM;
     if (applied.covers(part.commit())) {
       // Queues that were rebuilt from the source start a little before the replica's position.
       if (streamed) {
-        changeStage(batch, new StagedChanges.RollBack(channel, part.stream(), 0));
+        rollBack(part.stream(), 0, batch);
       }
       return true;
     }
@@ -295,7 +347,8 @@ public final class Worker {
           "The copy has published %s without the commit at %s. The source may have been restored with the queues."
               .formatted(published, part.commit()));
     }
-    if ((streamed
+    if ((streamed && !commitEarlyRows(part, batch, staged))
+        || (streamed
             && !applyChunks(part.stream(), StagedChanges.Staged::changes, part, batch, staged))
         || !replay(part, batch, staged)
         || !applyCounted(part.changes(), part, Origin.PART, batch, staged)) {
@@ -409,14 +462,9 @@ public final class Worker {
     return finished;
   }
 
-  /** Of the passed changes and these. It tells how many of each kind there are for each table. */
+  /** Of the passed changes and these. */
   private long digestWith(List<Change> changes) {
-    long sum = passedDigest;
-    for (Change change : changes) {
-      long mixed = (((long) change.table() << 32) + change.kind().name().hashCode()) * ODD;
-      sum += (mixed ^ (mixed >>> 32)) * ODD;
-    }
-    return sum;
+    return passedDigest + ChannelProgress.digestOf(changes);
   }
 
   /** Applies those of the changes that lie beyond the ordinal. Returns whether all are done. */
@@ -470,6 +518,7 @@ public final class Worker {
       ordinal++;
       return true;
     }
+    early.clearWayFor(change, commit, batch);
     Change whole = change;
     if (change.kind() == Change.Kind.TAKE_OVER) {
       Optional<Tuple> old =
@@ -506,6 +555,7 @@ public final class Worker {
       ordinal++;
       arrivedAt = List.of();
       passedBarrier = true;
+      early.passedBarrier();
     } else if (arrivedAt.isEmpty()) {
       BarrierRun run = new BarrierRun();
       if (run.add(rest, commit) && origin == Origin.PART) {

@@ -176,7 +176,8 @@ final class Transaction {
 
   private void sendChunks(int channel, List<Change> changes) {
     for (int from = 0, to = 0; from < changes.size(); from = to) {
-      for (long bytes = 0; to < changes.size() && bytes < FrameItem.Chunk.FULL_BYTES; to++) {
+      int end = Math.min(changes.size(), from + FrameItem.Chunk.FULL_CHANGES);
+      for (long bytes = 0; to < end && bytes < FrameItem.Chunk.FULL_BYTES; to++) {
         bytes += changes.get(to).row().sizeBytes();
       }
       senders.add(channel, FrameItem.Chunk.of(stream, changes.subList(from, to)));

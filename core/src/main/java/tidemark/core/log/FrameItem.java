@@ -27,10 +27,13 @@ public sealed interface FrameItem {
     }
   }
 
-  /** Changes of a transaction that may never commit. They stay encoded until it does. */
+  /** Changes of a transaction that may never commit. They are staged as they are encoded. */
   record Chunk(long stream, int newestSavepoint, byte[] encoded) implements FrameItem {
     /** A chunk is applied in one batch, so it ends with the row that brings it to this size. */
     public static final int FULL_BYTES = 128 << 10;
+
+    /** Or with this many changes, since commits wait while a chunk is written early. */
+    public static final int FULL_CHANGES = 1024;
 
     public static Chunk of(long stream, List<Change> changes) {
       ByteWriter out = new ByteWriter(4096);

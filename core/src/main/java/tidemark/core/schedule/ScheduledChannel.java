@@ -310,9 +310,15 @@ public class ScheduledChannel<H> {
     return consecutiveFailures > 1;
   }
 
-  /** After a failure, or with work that can be of any size. */
+  /** See {@link Worker#writesEarlyNext}. */
+  final boolean writesEarlyNext() {
+    return isClaimed() && worker().writesEarlyNext(limitAndEnd.applyLimit());
+  }
+
+  /** After a failure, or with work that its frames do not measure. */
   final boolean needsOwnTurn() {
     return consecutiveFailures > 0
+        || writesEarlyNext()
         || (isClaimed() && (hasForgotten || worker().hasLargeBody() || hasStagedWork()));
   }
 

@@ -261,6 +261,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
   /** A borrowed connection has to plan the group's tables, and then keeps those plans. */
   private boolean mayBorrow(Candidate<C> candidate) {
     return candidate.channels().get(0).hasStagedWork()
+        || candidate.channels().get(0).writesEarlyNext()
         || candidate.group().isFarBehind()
         || candidate.group().connections.stream()
             .map(running::get)

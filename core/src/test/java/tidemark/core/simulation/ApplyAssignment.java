@@ -11,6 +11,8 @@ import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.MovedRowWait;
 import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.StoredTags;
+import tidemark.core.apply.TagRange;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
@@ -91,6 +93,11 @@ final class ApplyAssignment extends Node {
 
   /** The copy's staged data. A moved row may also be fetched from any copy of another shard. */
   private final class Staging implements StagedChanges {
+    @Override
+    public StoredTags tags() {
+      return copy.stage().tags();
+    }
+
     @Override
     public BarrierState barrierState(long barrier) {
       return copy.stage().barrierState(barrier);
@@ -498,6 +505,10 @@ final class ApplyAssignment extends Node {
 
   /** Only a row that another shard has dropped may close a table. The gate then has it resynced. */
   private void quarantineOrThrow(RuntimeException failure) {
+    if (failure instanceof TableFailureException early && TagRange.isTag(early.commit())) {
+      copy.stage().tags().stop(early.commit());
+      return;
+    }
     if (!(failure instanceof TableFailureException lost && metLostRow)) {
       throw failure;
     }

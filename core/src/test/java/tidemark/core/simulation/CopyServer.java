@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.StoredTags;
 import tidemark.core.controller.QueueCursors;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
@@ -95,7 +96,7 @@ final class CopyServer extends Server {
     channels = shard.channels(cluster.scenario().channels());
     int quorum = sabotage == Sabotage.BARRIER_NOT_AWAITED ? 1 : channels.size();
     rows = new Rows(world, disk);
-    stage = new StageTables(world, disk, rows, cluster.workload().schema(), quorum);
+    stage = new StageTables(world, disk, rows, cluster.workload().schema(), quorum, sabotage);
     progress = disk.createTable();
     lsns = disk.createTable();
     numbers = disk.createTable();
@@ -198,14 +199,19 @@ final class CopyServer extends Server {
       world.reach(Rare.ZOMBIE_WORKER_REFUSED);
       return false;
     }
+    if (stage.tags().rejects(batch)) {
+      return false;
+    }
     disk.begin();
+    batch.revocations().forEach(revocation -> stage.tags().revoke(revocation, batch.hasSlice()));
     batch.writes().forEach(rows::write);
     batch.steps().forEach(stage::make);
     steps.forEach(step -> disk.put(progress, step.channel(), step.seen().after(step.next())));
     newestApplied = newestApplied.max(batch.newestCommit());
     if (steps.stream()
             .anyMatch(step -> !step.seen().progress().applied().equals(step.next().applied()))
-        || !batch.newestCommit().equals(Lsn.ZERO)) {
+        || !batch.newestCommit().equals(Lsn.ZERO)
+        || batch.steps().stream().anyMatch(StoredTags.Step.class::isInstance)) {
       revision++;
     }
     return true;
@@ -321,7 +327,8 @@ final class CopyServer extends Server {
       if (!rebuiltAt().equals(Lsn.ZERO) && bound.covers(rebuiltAt())) {
         disk.put(lsns, Column.REBUILT_AT, TimedLsn.ZERO);
       }
-      rows.collect(bound);
+      rows.collect(bound, stage.tags()::lsnOf);
+      stage.tags().collect(bound);
       stage.collect(handovers.min(consistent().lsn()), floor());
     }
   }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.log.Lsn;
@@ -72,17 +74,49 @@ final class Rows {
     return current.get(row);
   }
 
-  /** What a reader at this LSN sees. */
-  List<Version> visibleAt(Lsn lsn) {
+  /** As {@code revoke()}. Returns the tags that it has met. */
+  List<Lsn> revoke(Predicate<RowId> wanted, Predicate<Lsn> isRevoked) {
+    List<Lsn> met = new ArrayList<>();
+    for (Version version : List.copyOf(current.values())) {
+      if (wanted.test(version.row()) && isRevoked.test(version.from())) {
+        met.add(version.from());
+        disk.remove(current, version.row());
+      }
+    }
+    for (long number : List.copyOf(undo.keySet())) {
+      Version old = undo.get(number);
+      if (wanted.test(old.row()) && isRevoked.test(old.to())) {
+        met.add(old.to());
+        disk.remove(undo, number);
+        if (!isRevoked.test(old.from())) {
+          DurableOnce.require(!current.containsKey(old.row()), old.row(), "is put back twice");
+          disk.put(current, old.row(), new Version(old.row(), old.values(), old.from(), Lsn.MAX));
+        }
+      }
+    }
+    return met;
+  }
+
+  /** Whether the row would be stored once these tags are revoked. */
+  boolean existsWithout(RowId row, Predicate<Lsn> isRevoked) {
+    return Stream.concat(current.values().stream(), undo.values().stream())
+        .filter(version -> version.row().equals(row) && !isRevoked.test(version.from()))
+        .anyMatch(version -> version.to().equals(Lsn.MAX) || isRevoked.test(version.to()));
+  }
+
+  /** What a reader at this LSN sees. {@code lsnOf} gives the LSN for which a bound stands. */
+  List<Version> visibleAt(Lsn lsn, UnaryOperator<Lsn> lsnOf) {
     List<Version> visible = new ArrayList<>(current.values());
     visible.addAll(undo.values());
-    visible.removeIf(version -> !lsn.covers(version.from()) || lsn.covers(version.to()));
+    visible.removeIf(
+        version ->
+            !lsn.covers(lsnOf.apply(version.from())) || lsn.covers(lsnOf.apply(version.to())));
     return visible;
   }
 
-  void collect(Lsn consistent) {
+  void collect(Lsn consistent, UnaryOperator<Lsn> lsnOf) {
     for (long number : List.copyOf(undo.keySet())) {
-      if (consistent.covers(undo.get(number).to())) {
+      if (consistent.covers(lsnOf.apply(undo.get(number).to()))) {
         disk.remove(undo, number);
       }
     }

@@ -17,6 +17,16 @@ enum Sabotage {
   BARRIER_NOT_AWAITED,
   /** A batch is written ahead of those before it, whatever rows they share. */
   WRITE_AHEAD_BLINDLY,
+  /** A view takes every tag for committed. */
+  TAGS_NOT_HIDDEN,
+  /** A write goes on top of whatever an aborted transaction has left. */
+  WRITES_REVOKE_NOTHING,
+  /** A write revokes only dead ranges, since the source has locked the rows of the others. */
+  ROW_LOCKS_TRUSTED,
+  /** A stream stays live although a write has revoked one of its rows. */
+  REVOKED_STREAM_COMMITS,
+  /** The rollback of a savepoint leaves the rows that were written early. */
+  SAVEPOINTS_NOT_REVOKED,
   /** The consistent LSN is the highest resolved LSN. */
   PUBLISH_HIGHEST,
   /** The replica publishes what the workers have said, without looking. */

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.StoredTags;
 import tidemark.core.controller.CatalogVersion;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SchemaChangeGroup;
@@ -37,6 +38,7 @@ final class StageTables implements StagedChanges {
   private final World world;
   private final Disk disk;
   private final Rows rows;
+  private final TagTables tags;
   private final Map<ChunkId, Staged> chunks;
   private final Map<Long, Handed> handovers;
 
@@ -62,7 +64,8 @@ final class StageTables implements StagedChanges {
 
   private long dropsHandoversUntil;
 
-  StageTables(World world, Disk disk, Rows rows, SourceSchema schema, int quorum) {
+  StageTables(
+      World world, Disk disk, Rows rows, SourceSchema schema, int quorum, Sabotage sabotage) {
     this.quorum = quorum;
     this.world = world;
     this.disk = disk;
@@ -75,6 +78,12 @@ final class StageTables implements StagedChanges {
     quarantines = disk.createTable();
     ended = disk.createTable();
     catalogs = disk.createTable();
+    tags = new TagTables(world, disk, rows, this, sabotage);
+  }
+
+  @Override
+  public TagTables tags() {
+    return tags;
   }
 
   void addCatalog(Lsn since, Catalog catalog) {
@@ -167,6 +176,15 @@ final class StageTables implements StagedChanges {
       List<ChunkId> left = find(id -> id.channel() == clear.channel() && !id.isDeferred());
       world.reachIf(!left.isEmpty(), Rare.STAGE_CLEARED_FOR_NEW_ATTEMPT);
       left.forEach(id -> disk.remove(chunks, id));
+    } else if (step instanceof StoredTags.Step ofTags) {
+      tags.make(ofTags);
+      if (step instanceof StoredTags.Commit commit) {
+        find(id ->
+                id.channel() == commit.channel()
+                    && id.stream() == commit.stream()
+                    && id.number() <= commit.chunk())
+            .forEach(id -> disk.remove(chunks, id));
+      }
     } else if (step instanceof Defer defer) {
       world.reach(Rare.CHANGE_DEFERRED);
       ChunkId id = new ChunkId(defer.channel(), defer.stream(), world.nextId());
@@ -217,7 +235,13 @@ final class StageTables implements StagedChanges {
     world.reachIf(change instanceof SchemaChange.Truncate, Rare.TABLE_TRUNCATED);
     world.reachIf(change instanceof SchemaChange.Open, Rare.TABLE_REOPENED);
     SchemaChange.Outcome outcome = change.applyTo(catalogAt(Lsn.MAX).catalog());
+    Set<Integer> wereClosed = catalogAt(Lsn.MAX).catalog().closed().keySet();
+    outcome.catalog().closed().keySet().stream()
+        .filter(table -> !wereClosed.contains(table))
+        .sorted()
+        .forEach(tags::revokeTable);
     for (int table : outcome.emptied()) {
+      tags.revokeTable(table);
       rows.truncate(table, barrier.commit());
       Map.copyOf(quarantines)
           .forEach(
@@ -271,12 +295,13 @@ final class StageTables implements StagedChanges {
   }
 
   boolean isEmpty() {
-    return chunks.isEmpty() && handovers.isEmpty();
+    return chunks.isEmpty() && handovers.isEmpty() && tags.isEmpty();
   }
 
   @Override
   public String toString() {
-    return "chunks %s, moved rows %s, %s".formatted(chunks.keySet(), handovers.keySet(), arrivals);
+    return "chunks %s, moved rows %s, %s, tags %s"
+        .formatted(chunks.keySet(), handovers.keySet(), arrivals, tags);
   }
 
   private void rollBack(ChunkId id, int savepoint) {

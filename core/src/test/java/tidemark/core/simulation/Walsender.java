@@ -22,6 +22,7 @@ final class Walsender {
   private static final class Decoded {
     final List<LogRecord> unsent = new ArrayList<>();
     final Set<Integer> streamedSubXids = new HashSet<>();
+    final List<byte[]> unreported = new ArrayList<>();
     boolean streamed;
   }
 
@@ -85,7 +86,10 @@ final class Walsender {
       if (subXid == abort.xid()
           ? transaction.streamed
           : transaction.streamedSubXids.contains(subXid)) {
-        outbox.add(WalsenderMessages.streamAbort(abort.xid(), subXid));
+        // Some rollbacks become known only before the next block (see StreamedSavepoints).
+        boolean isSilent = subXid != abort.xid() && abort.xid() % 2 == 0;
+        (isSilent ? transaction.unreported : outbox)
+            .add(WalsenderMessages.streamAbort(abort.xid(), subXid));
       }
     }
   }
@@ -114,6 +118,8 @@ final class Walsender {
   private void stream(int xid, Decoded transaction) {
     world.reach(Rare.SOURCE_STREAMED);
     everStreamed.add(xid);
+    outbox.addAll(transaction.unreported);
+    transaction.unreported.clear();
     outbox.add(WalsenderMessages.streamStart(xid, !transaction.streamed));
     for (LogRecord record : transaction.unsent) {
       outbox.add(

@@ -53,7 +53,7 @@ final class Whole implements Promise {
     Catalog catalog = copy.stage().catalogAt(lsn).catalog();
     boolean refusesClosed = cluster.sabotage() != Sabotage.CLOSED_TABLE_ANSWERS;
     Map<RowId, Values> seen = new TreeMap<>();
-    for (Rows.Version version : copy.rows().visibleAt(lsn)) {
+    for (Rows.Version version : copy.rows().visibleAt(lsn, copy.stage().tags()::lsnOf)) {
       boolean single = seen.put(version.row(), version.values()) == null;
       Violation.unless(
           single, Whole.class, () -> "%s shows %s twice at %s".formatted(copy, version.row(), lsn));

@@ -48,7 +48,7 @@ class DefaultPrivilegesTest {
       String.join(
           "|",
           "USAGE on tidemark(_portions)? to PUBLIC",
-          "SELECT on tidemark.(consistent|serving|progress|quarantined|fenced|lease|lease_end) to PUBLIC",
+          "SELECT on tidemark.(consistent|serving|progress|tags|quarantined|fenced|lease|lease_end) to PUBLIC",
           "SELECT on tidemark_portions.\\w+ to PUBLIC",
           "SELECT on tidemark.(status|closed_tables|channels|nodes|sites|copies) to pg_monitor",
           "EXECUTE on tidemark.guard_table to PUBLIC",

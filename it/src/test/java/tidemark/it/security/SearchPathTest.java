@@ -41,7 +41,8 @@ class SearchPathTest {
       """
       SELECT proname FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
       WHERE nspname ~ '^tidemark' AND proname !~ '_[0-9]+$' AND (prosqlbody IS NULL OR prosecdef)
-        AND prosrc <> 'int8le' AND ('search_path=pg_catalog, pg_temp' = ANY (proconfig)) IS NOT TRUE
+        AND prosrc NOT IN ('int8le', 'elem_contained_by_multirange', 'width_bucket_array')
+        AND ('search_path=pg_catalog, pg_temp' = ANY (proconfig)) IS NOT TRUE
       """;
 
   @SideBySide

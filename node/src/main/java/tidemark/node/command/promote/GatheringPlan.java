@@ -16,6 +16,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.tag.TaggedRows;
 
 /** Works out what a {@link Gathering} copies, from shards that are all at the final LSN. */
 final class GatheringPlan {
@@ -115,8 +116,8 @@ final class GatheringPlan {
       add(
           donor,
           "the last whole rows of " + table.qualifiedName(),
-          "COPY (SELECT %s FROM %s WHERE _tm_from <= %3$d AND _tm_to > %3$d) TO STDOUT"
-              .formatted(names, versions, whole.bits()),
+          "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
+              .formatted(names, versions, TaggedRows.currentAt(whole)),
           "COPY %s (%s) FROM STDIN".formatted(target.get(0), names),
           0,
           false);

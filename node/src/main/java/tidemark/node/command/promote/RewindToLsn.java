@@ -25,12 +25,14 @@ import tidemark.node.io.replica.layout.FragmentTable;
 import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.tag.TaggedRows;
 
 /**
  * Rewinds a copy's tables of current rows to their state at an LSN, in the caller's transaction. It
  * does not scan them: each row above the LSN is found through an undo table or the record of
- * inserted keys. The exception is a table whose key was redefined above the LSN, so that those keys
- * no longer fit.
+ * inserted keys. The exceptions are a table whose key was redefined above the LSN, so that those
+ * keys no longer fit, and one with rows of a large transaction that were written before a commit
+ * above the LSN, or have none.
  */
 public final class RewindToLsn {
   private static final int BATCHES_PER_FETCH = 16;
@@ -69,8 +71,10 @@ public final class RewindToLsn {
         new QuarantineTable(session).closeIn(Catalog.EMPTY, lsn).closed().keySet();
     List<Table> whole =
         catalog.tables().stream().filter(table -> !quarantined.contains(table.id())).toList();
+    Set<Integer> tagged = TaggedRows.tablesAbove(session, lsn);
     for (Table table : whole) {
-      if (later.stream().allMatch(entry -> keepsKey(table, catalog, entry.catalog()))) {
+      if (!tagged.contains(table.id())
+          && later.stream().allMatch(entry -> keepsKey(table, catalog, entry.catalog()))) {
         tables.put(table.id(), table);
       } else {
         removeByScan(table);
@@ -83,9 +87,8 @@ public final class RewindToLsn {
       session.execute("SAVEPOINT looking");
       boolean changed =
           session.queryBoolean(
-              "SELECT EXISTS (SELECT FROM %s WHERE _tm_to > ?)"
-                  .formatted(new TableLayout(table).undo()),
-              lsn.bits());
+              "SELECT EXISTS (SELECT FROM %s WHERE %s)"
+                  .formatted(new TableLayout(table).undo(), TaggedRows.endsAbove(lsn)));
       session.execute("ROLLBACK TO looking; RELEASE looking");
       if (changed) {
         restore(table);
@@ -110,9 +113,8 @@ public final class RewindToLsn {
   private void removeByScan(Table table) throws SQLException {
     long removed =
         session.number(
-            "WITH gone AS (DELETE FROM %s WHERE _tm_from > ? RETURNING 1) SELECT count(*) FROM gone"
-                .formatted(new TableLayout(table).current()),
-            lsn.bits());
+            "WITH gone AS (DELETE FROM %s WHERE %s RETURNING 1) SELECT count(*) FROM gone"
+                .formatted(new TableLayout(table).current(), TaggedRows.beginsAbove(lsn)));
     count(table, removed, 0);
   }
 
@@ -186,38 +188,39 @@ public final class RewindToLsn {
   private void restore(Table table) throws SQLException {
     TableLayout layout = new TableLayout(table);
     // A keyless row is never changed, only inserted or deleted.
-    if (!table.isKeyless()) {
-      remove(table, "(SELECT * FROM %s WHERE _tm_to > ?)".formatted(layout.undo()), lsn.bits());
+    if (!table.isKeyless() && tables.containsKey(table.id())) {
+      remove(
+          table, "(SELECT * FROM %s WHERE %s)".formatted(layout.undo(), TaggedRows.endsAbove(lsn)));
     }
     long restored =
         session.number(
             """
-            WITH back AS (DELETE FROM %1$s WHERE _tm_from <= ? AND _tm_to > ? RETURNING *),
+            WITH back AS (DELETE FROM %1$s WHERE %4$s RETURNING *),
                  put AS (INSERT INTO %2$s (%3$s) SELECT %3$s FROM back RETURNING 1)
             SELECT count(*) FROM put
             """
                 .formatted(
-                    layout.undo(), layout.current(), Sql.list(Sql.columns(table), "_tm_from")),
-            lsn.bits(),
-            lsn.bits());
+                    layout.undo(),
+                    layout.current(),
+                    Sql.list(Sql.columns(table), "_tm_from"),
+                    TaggedRows.currentAt(lsn)));
     count(table, 0, restored);
   }
 
   /** Deletes the rows above the LSN that have one of these keys. */
-  private void remove(Table table, String keys, Object parameter) throws SQLException {
+  private void remove(Table table, String keys, Object... parameters) throws SQLException {
     TableLayout layout = new TableLayout(table);
     long removed =
         session.number(
             """
             WITH gone AS (
               DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
-                SELECT _tm_tid FROM %2$s n, LATERAL (SELECT s.ctid AS _tm_tid FROM %1$s s WHERE %3$s AND s._tm_from > ? OFFSET 0) b))
+                SELECT _tm_tid FROM %2$s n, LATERAL (SELECT s.ctid AS _tm_tid FROM %1$s s WHERE %3$s AND s._tm_from > %4$d OFFSET 0) b))
               RETURNING 1)
             SELECT count(*) FROM gone
             """
-                .formatted(layout.current(), keys, layout.keyMatch().same()),
-            parameter,
-            lsn.bits());
+                .formatted(layout.current(), keys, layout.keyMatch().same(), lsn.bits()),
+            parameters);
     count(table, removed, 0);
   }
 

@@ -16,6 +16,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.replica.collect.PastSnapshot;
+import tidemark.node.io.replica.tag.TaggedRows;
 
 /** One table on one side, read in pieces of its files, several at a time. */
 final class TableScan {
@@ -35,7 +36,7 @@ final class TableScan {
       return new RowSource(
           PastSnapshot.relations(table),
           PastSnapshot.columns(table, columns.all()),
-          PastSnapshot.currentAt(lsn));
+          TaggedRows.currentAt(lsn));
     }
   }
 

@@ -19,6 +19,7 @@ import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.tag.TaggedRows;
 import tidemark.node.io.replica.view.DemotedRole;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderSchema;
@@ -213,6 +214,7 @@ public final class Installation {
     new DemotedRole(session).takeViewsBack();
     session.execute("BEGIN");
     new FormerState(session).save(copy.place());
+    session.execute(TaggedRows.RETIRE_ALL);
     new FreedNames(session).revokeFromPublic();
     if (!session.queryBoolean(
         "UPDATE tidemark_data.setup SET attempt = ?, place = ?, with_all_shards = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
@@ -432,6 +434,8 @@ public final class Installation {
             Integer.toString(VersionedFormat.LAYOUT.written()),
             "text_format",
             Database.TEXT_FORMAT_CLAUSES,
+            "tags",
+            TaggedRows.installScript(),
             "storage",
             TableLayout.installScript(),
             "restore",

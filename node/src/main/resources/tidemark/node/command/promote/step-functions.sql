@@ -281,11 +281,13 @@ BEGIN
   SELECT oid INTO STRICT undo FROM pg_inherits JOIN pg_class ON oid = inhrelid
   WHERE inhparent = versions AND relname ~ '^undo_';
   EXECUTE format(
-    'DELETE FROM %1$s WHERE _tm_from > %3$s; '
-    'INSERT INTO %1$s (%4$s) SELECT %4$s FROM %2$s WHERE _tm_from <= %3$s AND _tm_to > %3$s',
+    'DELETE FROM %1$s WHERE _tm_from > %3$s OR _tm_from <@ %5$L::int8multirange; '
+    'INSERT INTO %1$s (%4$s) SELECT %4$s FROM %2$s WHERE _tm_from <= %3$s AND NOT _tm_from <@ %5$L::int8multirange '
+    'AND _tm_to > %3$s AND (_tm_to NOT BETWEEN 4611686018427387904 AND 9223372036854775806 OR _tm_to <@ %5$L::int8multirange)',
     current, undo, lsn,
     (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
-     WHERE attrelid = versions AND attnum > 0 AND NOT attisdropped AND attgenerated = ''));
+     WHERE attrelid = versions AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+    tidemark_data.hidden_tags(lsn));
   FOR parked IN
   SELECT attname FROM pg_attribute
   WHERE attrelid = versions AND substring(attname FROM '^_tm_dropped_(\d+)_')::int8 > lsn

@@ -482,6 +482,7 @@ BEGIN
   END IF;
 END $$;
 
+{tags}
 {storage}
 
 -- For the status: the LSNs and the epoch that a shard would serve to a head, whatever the table.
@@ -510,6 +511,6 @@ WHERE changes > coalesce(views, 0);
 {restore}
 {make_private}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
-GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
+GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress, tidemark.tags TO PUBLIC;
 GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction,
   tidemark.refuse_newer_plan, tidemark.consistent_lsn, tidemark.database_version, tidemark.kept_its_name TO PUBLIC;

@@ -31,6 +31,7 @@ import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.MissedChanges;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.tag.TagCollector;
 
 /**
  * Removes the row versions that were replaced at or below the consistent LSN, and keeps the
@@ -131,6 +132,7 @@ public final class OldVersionCollector {
       }
       catalogNumber = catalogVersions.latestAfter(catalogNumber.number()).orElse(catalogNumber);
       sweep(catalogNumber.source(), versions, bounds.handovers());
+      collectTags(catalogNumber.catalog());
       collect("inserted", versions, ANY_VERSION);
       collect("handover", bounds.handovers().min(consistent), ANY_VERSION);
       collect("fragment", bounds.handovers().min(consistent), ANY_VERSION);
@@ -249,6 +251,14 @@ public final class OldVersionCollector {
     try {
       catalogVersions.sweep(retired, forgotten);
       new MissedChanges(session).limit(catalog, MAX_MISSED_BYTES);
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  private void collectTags(Catalog catalog) throws SQLException {
+    try {
+      unvacuumed.addAll(new TagCollector(session).collect(catalog));
     } catch (SQLException e) {
       rethrowUnlessLocked(e);
     }

@@ -139,11 +139,6 @@ public final class PastSnapshot {
     return new TableLayout(table).shown(names);
   }
 
-  /** The condition that picks the versions that were current at the LSN. */
-  public static String currentAt(Lsn lsn) {
-    return "_tm_from <= %1$d AND _tm_to > %1$d".formatted(lsn.bits());
-  }
-
   private Window window() throws SQLException {
     return holder
         .first(

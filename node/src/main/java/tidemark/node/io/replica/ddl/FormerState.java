@@ -34,7 +34,8 @@ public record FormerState(Session session) {
           "tidemark_data.quarantine",
           "tidemark_data.redefinition",
           "tidemark_data.sequences",
-          "tidemark_data.stage");
+          "tidemark_data.stage",
+          "tidemark_data.tag_range");
 
   /**
    * Whether the copy holds a state that should take the place of any former one. Right after a sync

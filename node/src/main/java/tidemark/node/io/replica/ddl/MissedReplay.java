@@ -21,6 +21,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.HandoverTable;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.tag.TaggedRows;
 import tidemark.node.io.replica.write.RowWriter;
 
 /**
@@ -84,13 +85,13 @@ public final class MissedReplay {
       values.add(earlier.map(old -> Sql.name(old.name())).orElse(fill) + "::" + column.type());
     }
     copy.execute(
-        "INSERT INTO %s (%s) SELECT %s FROM %s WHERE _tm_from <= %5$d AND _tm_to > %5$d; ANALYZE %1$s"
+        "INSERT INTO %s (%s) SELECT %s FROM %s WHERE %s; ANALYZE %1$s"
             .formatted(
                 layout.current(),
                 Sql.list(Sql.columns(table), "_tm_from"),
                 Sql.list(String.join(", ", values), "_tm_from"),
                 copy.text("SELECT ?::oid::regclass", kept.storage()),
-                kept.lsn().bits()));
+                TaggedRows.currentAt(kept.lsn())));
   }
 
   /** Once all copies are restored. The channels take turns, since one may need another's row. */

@@ -18,6 +18,7 @@ import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 import tidemark.node.io.replica.layout.SafeDrop;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.tag.TaggedRows;
 import tidemark.node.io.replica.view.FreedColumns;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
@@ -63,6 +64,7 @@ final class StorageMigration {
       if (!changed.contains(id)
           && !after.closed().containsKey(id)
           && isWithin(session, layout, SMALL_BYTES)) {
+        steps.add(TaggedRows.revokeAll(layout.table()), "");
         steps.add(
             new WriteSql(layout, layout.parkedColumns(session)).deleteAll(retired.since()), "");
         renewed.remove(id);
@@ -110,6 +112,7 @@ final class StorageMigration {
       throws SQLException {
     FreedColumns.Earlier takenByTypes =
         behindHead ? FreedColumns.Earlier.NONE : new FreedNames(session).releaseForTypes(diff);
+    settleTags(diff);
     retired.changeTypes(diff, steps);
     Map<Integer, Table> before = diff.before().tablesById();
     Map<Integer, Table> after = diff.after().tablesById();
@@ -129,6 +132,25 @@ final class StorageMigration {
     execute(diff, steps.forward());
     new FreedColumns(session).cover(takenByTypes, retired.since());
     return steps.backward();
+  }
+
+  /**
+   * Deals with the rows that large transactions have written early. They are revoked by keys that
+   * were saved as text, so that is done now wherever those might later not fit.
+   */
+  private void settleTags(CatalogDiff diff) {
+    Map<Integer, Table> before = diff.before().tablesById();
+    Map<Integer, Table> after = diff.after().tablesById();
+    for (Table old : diff.tables().stream().filter(before::containsKey).map(before::get).toList()) {
+      if (!after.containsKey(old.id()) || diff.renewed().contains(old.id())) {
+        steps.add(TaggedRows.retire(old, retired.since()), "");
+      } else if (!old.columns().equals(after.get(old.id()).columns())
+          || !old.key().equals(after.get(old.id()).key())
+          || old.uses(diff.brokenTypes())
+          || diff.after().closed().containsKey(old.id())) {
+        steps.add(TaggedRows.revokeAll(old), "");
+      }
+    }
   }
 
   /** Gives a single server's readers the new names and columns. With shards, the head does that. */

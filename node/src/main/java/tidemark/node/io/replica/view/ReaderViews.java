@@ -430,9 +430,11 @@ public final class ReaderViews {
   private String create(int id, Lsn since, String shardGuard) {
     View view = after.get(id);
     String forShards = shardGuard.isEmpty() ? "" : shardGuard + moneyGuard(view.columns());
+    String hidingTags =
+        shardGuard.isEmpty() ? "\n" + Sql.load(ReaderViews.class, "hide-tags.sql") : "";
     String name = Sql.literal(view.qualified());
     String create =
-        view.create().apply(readable(id, since, shardGuard), forShards)
+        view.create().apply(readable(id, since, shardGuard) + hidingTags, forShards)
             + "SELECT tidemark_data.require_own_view(%s);".formatted(name)
             + " SELECT tidemark_data.refuse_partial_dumps(%s)".formatted(name);
     // A head sends row locks on to its shards, which refuse them.

@@ -13,6 +13,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.tag.TaggedRows;
 
 /** The view of a table on a shard, which a head's foreign table reads. */
 public record ShardView(Table table) {
@@ -148,6 +149,6 @@ public record ShardView(Table table) {
             .filter(Table.Computed::stored)
             .map(computed -> Sql.name(computed.name()))
             .collect(Collectors.joining(", ")),
-        "_tm_from, _tm_to");
+        TaggedRows.boundsAsLsns(table));
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tidemark.core.apply.Batch;
+import tidemark.core.apply.Revocation;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.log.ValueFragment;
@@ -70,6 +71,9 @@ public final class RowWriter {
           fragment.offset(),
           fragment.bytes(),
           ahead.until().bits());
+    }
+    for (Revocation revocation : batch.revocations()) {
+      statementsOf(revocation.table()).revoke(revocation);
     }
     List<TableWrites> all = batch.writes();
     List<BulkInsert> bulkInserts = new ArrayList<>();

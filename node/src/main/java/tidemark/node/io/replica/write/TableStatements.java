@@ -6,6 +6,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import tidemark.core.apply.Revocation;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.TableWrites.Version;
 import tidemark.core.log.Lsn;
@@ -87,6 +89,20 @@ final class TableStatements {
       RowArray rows = RowArray.of(versions);
       add(kind, rows.isSegmented() ? Form.SEGMENTS : Form.LITERALS, versions.size(), rows);
     }
+  }
+
+  void revoke(Revocation revocation) throws SQLException {
+    RowArray keys =
+        RowArray.of(
+            revocation.keys().stream().map(key -> new Version(key, Lsn.ZERO, Lsn.MAX)).toList());
+    pipeline.add(
+        text(
+            revocation.table().isKeyless() ? Kind.REVOKE_KEYLESS : Kind.REVOKE,
+            keys.isSegmented() ? Form.SEGMENTS : Form.LITERALS),
+        keys,
+        revocation.ranges().stream()
+            .map(range -> "[" + range.first() + "," + range.last() + "]")
+            .collect(Collectors.joining(",", "{", "}")));
   }
 
   void handOver(StagedChanges.HandOver step) throws SQLException {

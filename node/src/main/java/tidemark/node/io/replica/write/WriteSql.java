@@ -17,6 +17,8 @@ import tidemark.node.io.replica.layout.TableLayout;
 public record WriteSql(TableLayout layout, List<String> parked) {
   /** What a statement does. */
   enum Kind {
+    REVOKE("revoke.sql"),
+    REVOKE_KEYLESS("revoke-keyless.sql"),
     PASSING("passing.sql"),
     DELETE("delete.sql"),
     DELETE_KEYLESS("delete-keyless.sql"),

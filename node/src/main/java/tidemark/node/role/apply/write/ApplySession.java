@@ -3,9 +3,11 @@ package tidemark.node.role.apply.write;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -20,10 +22,14 @@ import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.LockPool;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.StalePlans;
+import tidemark.core.apply.StoredTags;
+import tidemark.core.apply.TagRange;
 import tidemark.core.log.Frame;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.quarantine.TableFailureException;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -31,6 +37,7 @@ import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.tag.TagTables;
 import tidemark.node.io.replica.write.RowWriter;
 
 /**
@@ -62,6 +69,7 @@ public final class ApplySession implements StagedChanges {
   private final LockPool.Share locks;
   private final BatchLimit limit;
   private final LargeItemPermit largeItem;
+  private final StoredTags tags = new Tags();
   private Scope connection;
   private volatile Session session;
   private RowWriter writer;
@@ -180,6 +188,45 @@ public final class ApplySession implements StagedChanges {
         barrier, unused -> unchecked(() -> barriers.barrierState(session, barrier)));
   }
 
+  @Override
+  public StoredTags tags() {
+    return tags;
+  }
+
+  private final class Tags implements StoredTags {
+    private final Set<Integer> hiding = new HashSet<>();
+
+    @Override
+    public List<TagRange> ranges(int channel) {
+      return unchecked(() -> new TagTables(session).ranges(channel));
+    }
+
+    @Override
+    public byte[] keys(long tag) {
+      return unchecked(() -> new TagTables(session).keys(tag).orElseThrow(ApplySession::takenOver));
+    }
+
+    @Override
+    public boolean keepsCatalog(int channel, Catalog catalog) {
+      return unchecked(
+          () -> {
+            Optional<Long> number = new TagTables(session).undisturbedCatalog(channel);
+            if (number.isPresent() && number.get() != barriers.current().number()) {
+              barriers.refresh(session);
+            }
+            SchemaChangeBarriers.Current current = barriers.current();
+            return number.equals(Optional.of(current.number()))
+                && current.catalog().equals(catalog);
+          });
+    }
+
+    @Override
+    public boolean hidesTags(Table table) {
+      return hiding.contains(table.id())
+          || (unchecked(() -> new TagTables(session).hidesTags(table)) && hiding.add(table.id()));
+    }
+  }
+
   /**
    * Commits the batch and the positions together, if each follows the one that is stored. The rows
    * are written at once, but the rest waits for {@code previous}, and fails with it.
@@ -266,10 +313,15 @@ public final class ApplySession implements StagedChanges {
 
   /**
    * For a batch that the server has rejected. Returns whether that was the fault of some tables or
-   * indexes, which have now been closed or dropped.
+   * indexes, which have now been closed or dropped. If it wrote rows early, those are suspected
+   * first, and will wait for their commit.
    */
   public boolean isolateFailure(Batch batch, List<ChannelPosition> positions) throws SQLException {
     try {
+      if (batch.earlyTag().isPresent()) {
+        new TagTables(session).stop(batch.earlyTag().get());
+        return true;
+      }
       return new FailedBatchAnalysis(writer, barriers, epoch).removeCauses(batch, positions);
     } catch (SQLException e) {
       throw rolledBack(e);
@@ -277,6 +329,10 @@ public final class ApplySession implements StagedChanges {
   }
 
   public void isolateFailure(TableFailureException failure) throws SQLException {
+    if (TagRange.isTag(failure.commit())) {
+      new TagTables(session).stop(failure.commit());
+      return;
+    }
     Problem problem = failure.problems().get(0);
     new FailedBatchAnalysis(writer, barriers, epoch)
         .quarantine(
@@ -330,9 +386,13 @@ public final class ApplySession implements StagedChanges {
             () -> movedRows.peers(position.channel()));
     if (!session.queryBoolean(
         AWAIT, row.handover(), row.commit().bits(), position.channel(), position.commits())) {
-      throw new SQLException("another worker has taken over the channel", "TM001");
+      throw takenOver();
     }
     return outlook;
+  }
+
+  private static SQLException takenOver() {
+    return new SQLException("another worker has taken over the channel", "TM001");
   }
 
   public int backendPid() throws SQLException {

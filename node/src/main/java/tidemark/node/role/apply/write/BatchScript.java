@@ -6,16 +6,19 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.StoredTags;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.LargeValue;
+import tidemark.core.log.Lsn;
 import tidemark.core.schema.RowKey;
 import tidemark.node.base.postgres.Pipeline;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.layout.FragmentTable;
 import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.tag.TagTables;
 import tidemark.node.io.replica.write.RowWriter;
 
 /** A batch as SQL: one transaction. Its statements are queued until a flush or the commit. */
@@ -77,7 +80,8 @@ final class BatchScript {
             .forEach(row -> new RowKey(writes.table(), row.row()).writeTo(insertedKeys));
       }
     }
-    if (insertedKeys.size() > 0) {
+    // Rows that were written early belong to no commit yet.
+    if (insertedKeys.size() > 0 && !batch.newestCommit().equals(Lsn.ZERO)) {
       add(
           "INSERT INTO tidemark_data.inserted VALUES (?, ?)",
           batch.newestCommit().bits(),
@@ -145,6 +149,8 @@ final class BatchScript {
       add(ROLL_BACK, savepoint, back.channel(), back.stream(), savepoint, savepoint);
     } else if (step instanceof StagedChanges.Remove remove) {
       add(REMOVE_STREAM + " AND number = ?", remove.channel(), remove.stream(), remove.number());
+    } else if (step instanceof StoredTags.Step ofTags) {
+      TagTables.make(ofTags, pipeline);
     } else if (step instanceof StagedChanges.Clear clear) {
       add(CLEAR, clear.channel());
     } else if (step instanceof StagedChanges.Defer defer

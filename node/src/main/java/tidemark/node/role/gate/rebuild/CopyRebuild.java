@@ -53,6 +53,7 @@ import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.SiteLocaleCheck;
+import tidemark.node.io.replica.tag.TaggedRows;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
 
@@ -170,6 +171,7 @@ final class CopyRebuild {
     Lsn since = snapshot.catalogVersion().since();
     loader.create(snapshot.catalog(), since, List.of());
     loader.forgetCatalog(); // The peer's come with its rows.
+    loader.execute(TaggedRows.FORGET_ALL);
     int connections = InitialSync.connections(config);
     PeerSnapshot.Attachment attachment;
     try (SyncProgressMeter meter = new SyncProgressMeter("copy " + copy.name(), progress)) {

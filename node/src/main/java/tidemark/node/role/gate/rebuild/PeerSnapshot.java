@@ -25,6 +25,7 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.tag.TaggedRows;
 
 /**
  * A copy as it stands at one instant: its rows, their old versions, and its workers' cursors. A
@@ -35,6 +36,8 @@ final class PeerSnapshot {
       List.of(
           "tidemark_data.channel",
           "tidemark_data.stage",
+          "tidemark_data.tag_range",
+          "tidemark_data.slice",
           "tidemark_data.handover",
           "tidemark_data.fragment",
           "tidemark_data.inserted",
@@ -190,7 +193,7 @@ final class PeerSnapshot {
    * target has no state from before that change.
    */
   Attachment release() throws SQLException {
-    StringBuilder recordings = new StringBuilder();
+    StringBuilder recordings = new StringBuilder("; " + TaggedRows.skipTagsOf(holder));
     for (PeersLastWholeRows rows : lastWholeRows) {
       recordings.append("; ").append(rows.recording());
     }
