@@ -16,9 +16,13 @@ final class FrameSender {
    */
   private static final int CONGESTED_FRAMES = 32;
 
+  /** A frame's buffer starts a little larger than the last frame, up to this size. */
+  private static final int MAX_EXPECTED_BYTES = 48 << 10;
+
   private final int queue;
   private final long attempt;
   private ByteWriter open = new ByteWriter(0);
+  private int expectedBytes;
   private QueueOffset sent;
   private QueueOffset durable;
   private boolean hasBegun;
@@ -32,6 +36,9 @@ final class FrameSender {
 
   /** Adds an item to the next frame, and returns its size. */
   int add(FrameItem item) {
+    if (!hasItems()) {
+      open = new ByteWriter(expectedBytes);
+    }
     int before = open.size();
     item.writeTo(open);
     return open.size() - before;
@@ -69,6 +76,7 @@ final class FrameSender {
       queues.accept(frame);
       from = to;
     } while (from < open.size());
+    expectedBytes = Math.min(MAX_EXPECTED_BYTES, open.size() + open.size() / 4);
     open = new ByteWriter(0);
   }
 

@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import tidemark.core.routing.RoutingPlan;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -165,12 +166,15 @@ final class ChannelAssigner {
   /** For each of the copy's channels, the node that applies it, if one does. */
   List<Optional<String>> nodesOf(CopyState copy) {
     List<Link> working = linksByCopy.getOrDefault(copy, List.of());
-    return IntStream.range(0, copy.channels().size())
+    int count = copy.channels().size();
+    return IntStream.range(0, count)
         .mapToObj(
-            i ->
-                working.isEmpty() || working.get(i % working.size()).closed
-                    ? Optional.<String>empty()
-                    : Optional.of(working.get(i % working.size()).node))
+            nth ->
+                Optional.of(working)
+                    .filter(all -> !all.isEmpty())
+                    .map(all -> all.get(nodeOf(nth, count, all.size())))
+                    .filter(link -> !link.closed)
+                    .map(link -> link.node))
         .toList();
   }
 
@@ -221,17 +225,23 @@ final class ChannelAssigner {
   }
 
   /**
-   * Neighbouring channels mostly carry one table, so they are assigned round-robin to spread its
-   * bursts.
+   * Which of a copy's nodes gets its nth channel. They take turns, to spread a table's bursts. If
+   * there are enough groups of channels, each stays whole, so that one node writes its tables.
    */
+  private static int nodeOf(int nth, int channels, int nodes) {
+    return (channels >= 2 * nodes * RoutingPlan.GROUP_SIZE ? nth / RoutingPlan.GROUP_SIZE : nth) % nodes;
+  }
+
   private void assign(
       CopyState copy, List<Link> working, Map<Link, Integer> copiesPerLink, long epoch) {
     int count = copy.channels().size();
     int all = cluster.spec().applyConnections();
     for (int i = 0; i < Math.min(working.size(), count); i++) {
       Link link = working.get(i);
+      int node = i;
       List<Integer> channels =
-          IntStream.iterate(i, nth -> nth < count, nth -> nth + working.size())
+          IntStream.range(0, count)
+              .filter(nth -> nodeOf(nth, count, working.size()) == node)
               .mapToObj(copy.channels()::get)
               .toList();
       // A copy's connections are divided among its nodes, and a node's memory among its copies.

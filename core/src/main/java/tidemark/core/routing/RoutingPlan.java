@@ -21,7 +21,7 @@ public record RoutingPlan(Lsn since, int channels, int shards, Map<Integer, List
   private static final int SLICES_OF_A_NEWCOMER = 8;
 
   /** A group has about this many channels of each shard. */
-  private static final int GROUP_SIZE = 5;
+  public static final int GROUP_SIZE = 5;
 
   /**
    * The group of neighbouring channels that this one belongs to. When tables share channels, each

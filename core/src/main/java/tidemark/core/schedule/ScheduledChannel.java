@@ -1,5 +1,6 @@
 package tidemark.core.schedule;
 
+import tidemark.core.log.Lsn;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -84,6 +85,7 @@ public class ScheduledChannel<H> {
   // The scheduler's own records.
   boolean inTurn;
   long lastTurn;
+  Urgency urgency = new Urgency(0, Lsn.ZERO, 0, 0);
   long heldBytes;
   long restUntilNanos;
 

@@ -212,6 +212,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
     for (C channel : group.channels) {
       if (isReady(channel, nowNanos)) {
         ready.add(channel);
+        channel.urgency = urgency(channel);
       } else if (!channel.inTurn) {
         dueIn(channel.restUntilNanos - nowNanos);
       }
@@ -229,8 +230,8 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
         ordered.removeIf(channel -> !channel.hasWork());
       }
       // A batch may be full before its last channel.
-      ordered.sort(Comparator.comparing(this::urgency));
-      candidates.add(new Candidate<>(group, ordered, tentative, urgency(ordered.get(0))));
+      ordered.sort(Comparator.comparing(channel -> channel.urgency));
+      candidates.add(new Candidate<>(group, ordered, tentative, ordered.get(0).urgency));
     }
     dueIn(waiting > 0 ? patience : 0);
   }

@@ -64,15 +64,10 @@ public final class QueueReader {
     LedgerRead.Range range =
         new LedgerRead.Range(
             segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);
-    CompletableFuture<LedgerRead.Answer> read =
-        LedgerRead.start(ledgers.reads(), range, nodesToAsk(ledger));
-    CompletableFuture<List<Frame>> decoded =
-        read.whenComplete(this::recordAnswer)
-            .exceptionallyCompose(this::explain)
-            .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
-    // A caller who gets the frames elsewhere completes this, and the read need not take its turn.
-    var unused = decoded.whenComplete((result, failure) -> read.cancel(false));
-    return decoded;
+    return LedgerRead.start(ledgers.reads(), range, nodesToAsk(ledger))
+        .whenComplete(this::recordAnswer)
+        .exceptionallyCompose(this::explain)
+        .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
   }
 
   /**
@@ -133,7 +128,7 @@ public final class QueueReader {
   private void recordAnswer(LedgerRead.Answer answer, Throwable failure) {
     if (failure == null) {
       lastToAnswer = Optional.of(answer.node());
-    } else if (!(failure instanceof CancellationException)) {
+    } else {
       opened = Optional.empty(); // The ledger may have moved to other bookies.
     }
   }

@@ -1,5 +1,7 @@
 package tidemark.node.io.queue;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -23,7 +25,7 @@ final class ReadWindow {
   private static final long SLOW_NANOS = 2 * PROMPT_NANOS;
 
   private final LongSupplier clock;
-  private final Set<Turn> waiting = new LinkedHashSet<>();
+  private final Deque<Turn> waiting = new ArrayDeque<>();
   private long places = Integer.MAX_VALUE;
   private int running;
   private long lastEndNanos;
@@ -44,7 +46,7 @@ final class ReadWindow {
     return 2 * usualNanos;
   }
 
-  /** Starts the read in its turn, unless it has been cancelled by then. */
+  /** Starts the read in its turn. */
   CompletableFuture<LedgerRead.Answer> submit(Supplier<CompletableFuture<LedgerRead.Answer>> read) {
     Turn turn = new Turn(read);
     synchronized (this) {
@@ -57,16 +59,11 @@ final class ReadWindow {
     return turn;
   }
 
-  private synchronized boolean withdraw(Turn turn) {
-    return waiting.remove(turn);
-  }
-
   private void admit() {
     List<Turn> admitted = new ArrayList<>();
     synchronized (this) {
-      for (var next = waiting.iterator(); running < places && next.hasNext(); running++) {
-        admitted.add(next.next());
-        next.remove();
+      for (; running < places && !waiting.isEmpty(); running++) {
+        admitted.add(waiting.remove());
       }
     }
     admitted.forEach(Turn::start);
@@ -88,11 +85,6 @@ final class ReadWindow {
 
     Turn(Supplier<CompletableFuture<LedgerRead.Answer>> read) {
       this.read = read;
-    }
-
-    @Override
-    public boolean cancel(boolean interrupt) {
-      return withdraw(this) && super.cancel(interrupt);
     }
 
     void start() {

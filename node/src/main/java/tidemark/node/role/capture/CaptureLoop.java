@@ -1,5 +1,7 @@
 package tidemark.node.role.capture;
 
+import java.util.ArrayList;
+import tidemark.core.source.SourceEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +37,8 @@ import tidemark.node.io.queue.SpillArea;
  */
 final class CaptureLoop {
   private static final long GAP_PER_FRAME_NANOS = 120_000;
+  private static final long GATHERED_BYTES = 16 << 10;
+  private static final long ROW_OVERHEAD_BYTES = 100;
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(10).toNanos();
   private static final long SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -54,6 +58,8 @@ final class CaptureLoop {
       TimedLsn holdBefore,
       Lsn floor) {}
 
+  private final List<WalEvent> gatheredRows = new ArrayList<>();
+  private long gatheredBytes;
   private final Capture capture;
   private final HeldEvents held;
   private final Signal awaitsLook = new Signal();
@@ -105,10 +111,25 @@ final class CaptureLoop {
 
   /**
    * Returns whether reading may go on: capture is not throttled and has not met a transaction that
-   * it cannot replicate.
+   * it cannot replicate. Only the reading thread may call this.
    */
-  synchronized boolean accept(WalEvent event) {
+  boolean accept(WalEvent event) {
+    // Rows matter only with a later event, so they wait for that, and the lock is taken once.
+    if (event instanceof WalEvent.Row) {
+      gatheredBytes += ROW_OVERHEAD_BYTES + new SourceEvent(event, Lsn.ZERO).sizeBytes();
+      if (gatheredBytes < GATHERED_BYTES) {
+        gatheredRows.add(event);
+        return true;
+      }
+    }
+    return acceptAfterRows(event);
+  }
+
+  private synchronized boolean acceptAfterRows(WalEvent event) {
     boolean hadItems = capture.hasItems();
+    gatheredRows.forEach(held::add);
+    gatheredRows.clear();
+    gatheredBytes = 0;
     held.add(event);
     passOn();
     if (!hadItems && capture.hasItems()) {

@@ -100,22 +100,6 @@ class LedgerReadTest {
     assertThat(linkFreeNanos - nowNanos).isGreaterThan((READERS - 1) * answerNanos());
   }
 
-  @Test
-  void aReadThatIsCancelledWhileItWaitsIsNeverSent() {
-    frozen.addAll(BOOKIES);
-    var unused = read(0);
-    pass(SECONDS.toNanos(6));
-    frozen.clear();
-    requests = 0;
-
-    CompletableFuture<?> first = read(0);
-    assertThat(read(0).cancel(false)).isTrue();
-    pass(SECONDS.toNanos(1));
-
-    assertThat(first).isCompleted();
-    assertThat(requests).isEqualTo(1);
-  }
-
   private void startReaders() {
     for (int reader = 0; reader < READERS; reader++) {
       keepReading(reader);
