@@ -35,6 +35,11 @@ public final class StalePlans {
     written.retainAll(now.keySet());
   }
 
+  /** The session is not expected to write its tables again soon. */
+  public void abandoned() {
+    stale = Math.max(stale, written.size());
+  }
+
   /** A new session has to plan its tables again, so that pays only once as many are stale. */
   public boolean areTooMany() {
     return stale >= Math.max(TOLERATED_TABLES, written.size());

@@ -112,6 +112,11 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
     }
   }
 
+  /** Whether the connection is used only while its group is behind. */
+  public boolean isSpare(int connection) {
+    return connection >= groups.size();
+  }
+
   public void setApplyLimit(AssignmentLimit limit) {
     for (int i = 0; i < channels.size(); i++) {
       QueueEnd end = limit.ends().get(i);

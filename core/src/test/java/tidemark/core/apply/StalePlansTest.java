@@ -40,6 +40,16 @@ class StalePlansTest {
     assertThat(plans.areTooMany()).isTrue();
   }
 
+  @Test
+  void anAbandonedSessionIsReplacedOnlyIfItHasPlannedManyTables() {
+    write(3);
+    plans.abandoned();
+    assertThat(plans.areTooMany()).isFalse();
+    write(100);
+    plans.abandoned();
+    assertThat(plans.areTooMany()).isTrue();
+  }
+
   private void write(int tables) {
     for (int id = 1; id <= tables; id++) {
       catalog.put(id, Fixtures.table(id));

@@ -27,6 +27,18 @@ class ChannelAssignerTest {
   }
 
   @Test
+  void aGroupOfChannelsStaysOnOneNode() {
+    controller =
+        new Controller(Specs.cluster(Specs.sharded(1, 1, 1), 20, 2, MaxSkew.UNLIMITED), 0, 0);
+    long first = join("n1");
+    long second = join("n2");
+    runFor(100);
+
+    assertThat(channelsOf(first)).containsExactly(0, 1, 2, 3, 4, 10, 11, 12, 13, 14);
+    assertThat(channelsOf(second)).containsExactly(5, 6, 7, 8, 9, 15, 16, 17, 18, 19);
+  }
+
+  @Test
   void aDeadLinkThatIsServedLateDoesNotOustTheLiveOne() {
     start(2);
     long live = join("n1");

@@ -59,7 +59,12 @@ final class ApplyConnection {
   void run(SchedulerDriver scheduler, int number) throws Exception {
     while (true) {
       session.renewIfDue();
-      Turn<AssignedChannel> turn = scheduler.take(number);
+      Optional<Turn<AssignedChannel>> next = scheduler.take(number);
+      if (next.isEmpty()) {
+        session.abandonPlans();
+        continue;
+      }
+      Turn<AssignedChannel> turn = next.get();
       Optional<PipelinedBatch> pipelined = Optional.empty();
       tablesOfTurn = 0;
       try {

@@ -1,5 +1,7 @@
 package tidemark.node.role.apply;
 
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ import tidemark.node.base.task.Signal;
  */
 final class SchedulerDriver {
   private static final long LONGEST_SLEEP_NANOS = Duration.ofHours(1).toNanos();
+  private static final long SPARE_IDLE_SECONDS = 30;
 
   private final Scheduler<AssignedChannel> scheduler;
   private final String copy;
@@ -102,8 +105,17 @@ final class SchedulerDriver {
     }
   }
 
-  Turn<AssignedChannel> take(int connection) throws InterruptedException {
-    return mailboxes.get(connection).take();
+  /** Empty if the connection is a spare that has long had no turn. */
+  Optional<Turn<AssignedChannel>> take(int connection) throws InterruptedException {
+    Turn<AssignedChannel> turn;
+    do {
+      turn = mailboxes.get(connection).poll(SPARE_IDLE_SECONDS, TimeUnit.SECONDS);
+    } while (turn == null && !isSpare(connection));
+    return Optional.ofNullable(turn);
+  }
+
+  private synchronized boolean isSpare(int connection) {
+    return scheduler.isSpare(connection);
   }
 
   /** See {@link Scheduler#boundFrames}. */

@@ -149,6 +149,11 @@ public final class ApplySession implements StagedChanges {
     }
   }
 
+  /** Makes a renewal due, if the backend has planned enough tables for that to free much. */
+  public void abandonPlans() {
+    stalePlans.abandoned();
+  }
+
   /**
    * Takes the channels from any earlier worker, whose next commit will fail (rule 5 in
    * ARCHITECTURE.md).
