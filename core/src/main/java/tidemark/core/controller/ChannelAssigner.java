@@ -1,6 +1,5 @@
 package tidemark.core.controller;
 
-import tidemark.core.routing.RoutingPlan;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tidemark.core.gate.CopyPhase;
+import tidemark.core.routing.RoutingPlan;
 
 /**
  * Divides the copies' channels among the apply nodes that have a link, and again whenever one joins
@@ -229,7 +229,8 @@ final class ChannelAssigner {
    * there are enough groups of channels, each stays whole, so that one node writes its tables.
    */
   private static int nodeOf(int nth, int channels, int nodes) {
-    return (channels >= 2 * nodes * RoutingPlan.GROUP_SIZE ? nth / RoutingPlan.GROUP_SIZE : nth) % nodes;
+    return (channels >= 2 * nodes * RoutingPlan.GROUP_SIZE ? nth / RoutingPlan.GROUP_SIZE : nth)
+        % nodes;
   }
 
   private void assign(

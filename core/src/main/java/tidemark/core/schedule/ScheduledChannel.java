@@ -1,6 +1,5 @@
 package tidemark.core.schedule;
 
-import tidemark.core.log.Lsn;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,6 +12,7 @@ import tidemark.core.apply.Worker;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.ResolvedLsn;

@@ -1,8 +1,7 @@
 package tidemark.node.role.capture;
 
-import java.util.ArrayList;
-import tidemark.core.source.SourceEvent;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +20,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
 import tidemark.core.schema.Catalog;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.task.Signal;
 import tidemark.node.io.cluster.Message;
