@@ -1,5 +1,7 @@
 package tidemark.node.bootstrap.load;
 
+import tidemark.node.io.replica.view.FreedNames;
+
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -86,7 +88,7 @@ final class TypeBuilder {
       RetiredObjects.addLabels(kept.get(type.id()).labels(), type, steps);
       return steps.forward();
     }
-    return (type.own() ? noteUncatalogued(type) : "") + type.statement();
+    return (type.own() ? FreedNames.yieldingTo(type) + noteUncatalogued(type) : "") + type.statement();
   }
 
   static String noteUncatalogued(UserType type) {

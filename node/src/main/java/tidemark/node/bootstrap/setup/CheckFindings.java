@@ -1,5 +1,7 @@
 package tidemark.node.bootstrap.setup;
 
+import tidemark.node.io.replica.follow.NotCarried;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -130,6 +132,9 @@ public record CheckFindings(
                 session.queryBoolean("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"));
         checkIsAnother(uri, session);
         look.at(scope, session);
+        if (!role.equals("source") && session.hasRelation("tidemark.not_carried")) {
+          NotCarried.on(session, "the " + role).ifPresent(warnings::add);
+        }
       } catch (SQLException e) {
         errors.add(database.cannotUse(e));
       } catch (ProblemException e) {

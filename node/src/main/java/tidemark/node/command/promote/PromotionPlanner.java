@@ -1,5 +1,7 @@
 package tidemark.node.command.promote;
 
+import tidemark.node.io.replica.follow.CarriedObjects;
+
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,7 +19,7 @@ import tidemark.node.command.promote.convert.ConversionPlanner;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
-import tidemark.node.command.promote.convert.ReservedWords;
+import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.command.promote.convert.SourceNames;
 import tidemark.node.command.promote.sequence.SequencePlanner;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -105,6 +107,7 @@ final class PromotionPlanner {
     if (!new DemotedRole(session).takeViewsBack()) {
       throw new SQLException("a reader holds a view that Tidemark's role must take back", "55P03");
     }
+    new CarriedObjects(session).withdraw();
     session.execute("BEGIN");
     List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead());
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));

@@ -11,7 +11,7 @@ import tidemark.core.quarantine.PromotionChoice;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.DefinitionChoice;
-import tidemark.node.command.promote.convert.ReservedWords;
+import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.replica.StoredLayout;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 

@@ -1,5 +1,7 @@
 package tidemark.node.io.definitions;
 
+import java.util.regex.Pattern;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
@@ -27,6 +29,8 @@ import tidemark.node.base.postgres.UnconvertedText;
 public record DefinitionPrinter(Session source, long maxBytes) {
   /** The bounds for one statement. The next is tried if the whole is too large. */
   private static final List<Integer> LONGEST_STATEMENT = List.of(4 << 20, 64 << 10, 4 << 10);
+
+  private static final Pattern FAILING = Pattern.compile("^DO 'BEGIN RAISE ''(.*)''; END'$");
 
   private static final String PROGRAM_LIMIT_EXCEEDED = "54000";
 
@@ -133,6 +137,11 @@ public record DefinitionPrinter(Session source, long maxBytes) {
   private static String bounded(String query, long bytes, String otherwise) {
     return "SELECT CASE WHEN octet_length(text) > %d THEN %s ELSE text END FROM (SELECT (%s) OFFSET 0) printed(text)"
         .formatted(bytes, otherwise, query);
+  }
+
+  /** Why a statement has been replaced by one that fails, if it has. */
+  public static Optional<String> reasonOfFailing(String sql) {
+    return FAILING.matcher(sql).results().map(found -> found.group(1)).findFirst();
   }
 
   static String failing(String reason) {

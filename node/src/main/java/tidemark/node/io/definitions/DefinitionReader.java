@@ -74,6 +74,7 @@ public final class DefinitionReader {
 
   private final Session source;
   private final DefinitionPrinter printer;
+  private final SourceRoles roles;
   private Optional<DefinitionReading> latest = Optional.empty();
   private String fingerprint = "";
 
@@ -92,6 +93,7 @@ public final class DefinitionReader {
 
   public DefinitionReader(Session source, long maxBytes) throws SQLException {
     this.source = source;
+    roles = new SourceRoles(source);
     printer = new DefinitionPrinter(source, maxBytes);
     source.execute("SET lock_timeout = '10ms'; SET max_parallel_workers_per_gather = 0");
   }
@@ -127,7 +129,8 @@ public final class DefinitionReader {
                   new DefinitionReading(
                       old.lsn(), look.lsn(), look.micros(), old.body(), look.snapshot()));
     }
-    return latest;
+    String now = roles.read();
+    return latest.map(reading -> reading.withRoles(now));
   }
 
   /** Why no further attempt will give a reading, if that is so. */

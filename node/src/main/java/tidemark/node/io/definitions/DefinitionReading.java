@@ -12,9 +12,20 @@ import tidemark.core.log.Lsn;
  * @param seenMicros the source's time when these were last known to be its definitions
  * @param body the JSON of {@code definitions.sql}
  * @param snapshot the body has the DDL of every transaction that this sees
+ * @param roles the latest {@link SourceRoles}
  */
 public record DefinitionReading(
-    Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, TransactionSnapshot snapshot) {
+    Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, TransactionSnapshot snapshot, String roles) {
+  /** One without the roles. */
+  public DefinitionReading(
+      Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, TransactionSnapshot snapshot) {
+    this(lsn, unchangedUntil, seenMicros, body, snapshot, SourceRoles.UNKNOWN);
+  }
+
+  DefinitionReading withRoles(String others) {
+    return new DefinitionReading(lsn, unchangedUntil, seenMicros, body, snapshot, others);
+  }
+
   /** Whether these are proven to be the definitions at that LSN. */
   public boolean isExactAt(Lsn wanted) {
     return wanted.covers(lsn) && unchangedUntil.covers(wanted);

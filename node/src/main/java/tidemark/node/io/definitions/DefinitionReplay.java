@@ -86,6 +86,9 @@ public final class DefinitionReplay {
   /** The transaction of each report that the reading has seen, in order. */
   private final List<Long> alreadyRead = new ArrayList<>();
 
+  /** The objects that reports have named since {@link #takeChanged}; at first, all. */
+  private final Set<Integer> changed = new HashSet<>();
+
   private boolean inDoubt;
 
   public DefinitionReplay(DefinitionReading reading) {
@@ -93,6 +96,7 @@ public final class DefinitionReplay {
     body = Json.read(reading.body(), ObjectNode.class);
     itemsOf(body).forEach(this::add);
     original = Set.copyOf(items);
+    changed.addAll(byOwner.keySet());
   }
 
   public void apply(Lsn commit, Redefined report) {
@@ -101,6 +105,7 @@ public final class DefinitionReplay {
     if (report.withRest()) {
       owners.add(REST);
     }
+    changed.addAll(owners);
     boolean unread = reading.snapshot().missesAny(List.of(transaction));
     if (!unread) {
       alreadyRead.add(transaction);
@@ -215,6 +220,44 @@ public final class DefinitionReplay {
         && !reading
             .snapshot()
             .missesAny(transactions.stream().filter(it -> !byTransaction.containsKey(it)).toList());
+  }
+
+  public Lsn readAt() {
+    return reading.lsn();
+  }
+
+  /** The objects that may have changed since the last call. */
+  public Set<Integer> takeChanged() {
+    Set<Integer> taken = Set.copyOf(changed);
+    changed.clear();
+    return taken;
+  }
+
+  /** Whether the object has changed, and could not be printed since. */
+  public boolean isUnprinted(int owner) {
+    return unprinted.contains(owner);
+  }
+
+  /** The words that the source prints without quotes, and that a server needs them for. */
+  public Set<String> wordsToQuote(ReservedWords reserved) {
+    return reserved.unknownTo(body);
+  }
+
+  /** These two kinds of items of one object, with quotes around those words. */
+  public Definitions namesAndStatementsOf(int owner, Set<String> wordsToQuote) {
+    List<Definitions.Item> found = new ArrayList<>();
+    for (Item item : byOwner.getOrDefault(owner, Set.of())) {
+      if (item.list().equals("names") || item.list().equals("statements")) {
+        ArrayNode copy = body.arrayNode().add(item.fields().<JsonNode>deepCopy());
+        ReservedWords.quote(item.list(), copy, wordsToQuote);
+        String json = Json.write(copy.get(0));
+        found.add(
+            item.list().equals("names")
+                ? Json.read(json, Definitions.Name.class)
+                : Json.read(json, Definitions.Statement.class));
+      }
+    }
+    return new Definitions(found);
   }
 
   public boolean differsFromReading() {

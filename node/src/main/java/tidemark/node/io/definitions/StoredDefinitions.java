@@ -43,7 +43,11 @@ public final class StoredDefinitions {
       """
           .formatted(DefinitionReplay.KEPT_REPORTS);
 
+  private static final String READING_FOR =
+      "SELECT coalesce(max(lsn) FILTER (WHERE lsn <= ?), min(lsn), 0) FROM tidemark.definitions";
+
   private final Session copy;
+  private String storedRoles = SourceRoles.UNKNOWN;
 
   public StoredDefinitions(Session copy) {
     this.copy = copy;
@@ -51,13 +55,14 @@ public final class StoredDefinitions {
 
   /** The statement that adds a reading to a copy that is being built. */
   public static String insertion(DefinitionReading reading) {
-    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %s) ON CONFLICT DO NOTHING"
+    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %s) ON CONFLICT DO NOTHING; %s"
         .formatted(
             reading.lsn().bits(),
             reading.unchangedUntil().bits(),
             reading.seenMicros(),
             Sql.literal(reading.body()),
-            Sql.literal(Json.write(reading.snapshot())));
+            Sql.literal(Json.write(reading.snapshot())),
+ SourceRoles.storing(reading.roles()));
   }
 
   /** Sends the body only if the copy lacks it. Changes nothing once these queues are fenced off. */
@@ -77,6 +82,11 @@ public final class StoredDefinitions {
           lsn);
     } else if (copy.queryBoolean("SELECT queues = ? FROM tidemark_data.setup", queues)) {
       copy.execute(insertion(reading) + "; " + PRUNE);
+    }
+    if (!reading.roles().equals(storedRoles)
+        && copy.queryBoolean("SELECT queues = ? FROM tidemark_data.setup", queues)) {
+      copy.execute(SourceRoles.storing(reading.roles()));
+      storedRoles = reading.roles();
     }
     copy.execute(PRUNE_REPORTS);
   }
@@ -102,15 +112,7 @@ public final class StoredDefinitions {
       DefinitionReplay replay = new DefinitionReplay(reading);
       // A copy that is yet to be upgraded has no reports.
       if (copy.hasRelation("tidemark_data.redefinition")) {
-        copy.list(
-            "SELECT lsn, report FROM tidemark_data.redefinition WHERE lsn <= ? ORDER BY lsn, position",
-            row -> {
-              replay.apply(
-                  new Lsn(row.getLong(1)),
-                  Json.read(row.getString(2), SchemaChange.Redefined.class));
-              return true;
-            },
-            lsn.bits());
+        replay(replay, Lsn.ZERO, lsn);
       }
       Optional<KnownDefinitions> known =
           Optional.of(new KnownDefinitions(reading, replay.body(), replay.hasAllDdl(definers)));
@@ -122,14 +124,41 @@ public final class StoredDefinitions {
     return first;
   }
 
+  /** Gives the replay the reports of the commits above one LSN, and up to another. */
+  public void replay(DefinitionReplay replay, Lsn above, Lsn upTo) throws SQLException {
+    copy.list(
+        "SELECT lsn, report FROM tidemark_data.redefinition WHERE lsn > ? AND lsn <= ? ORDER BY lsn, position",
+        row -> {
+          replay.apply(
+              new Lsn(row.getLong(1)), Json.read(row.getString(2), SchemaChange.Redefined.class));
+          return true;
+        },
+        above.bits(),
+        upTo.bits());
+  }
+
+  /** The last reading at or below the LSN. After a sync there is only one, a little above it. */
+  public Optional<DefinitionReading> readingFor(Lsn lsn) throws SQLException {
+    return readings(READING_FOR, lsn.bits()).stream().findFirst();
+  }
+
+  /** Zero if there is none. */
+  public Lsn lsnOfReadingFor(Lsn lsn) throws SQLException {
+    return new Lsn(copy.number(READING_FOR, lsn.bits()));
+  }
+
   /** The last reading at or below the LSN and the first above it, if there are any, in order. */
   private List<DefinitionReading> around(Lsn lsn) throws SQLException {
+    return readings(
+        "SELECT max(lsn) FROM tidemark.definitions WHERE lsn <= ? UNION SELECT min(lsn) FROM tidemark.definitions WHERE lsn > ?",
+        lsn.bits(),
+        lsn.bits());
+  }
+
+  private List<DefinitionReading> readings(String lsns, Object... parameters) throws SQLException {
     return copy.list(
-        """
-        SELECT lsn, unchanged_until, seen_micros, body, snapshot FROM tidemark.definitions
-        WHERE lsn IN (SELECT max(lsn) FROM tidemark.definitions WHERE lsn <= ?
-                      UNION SELECT min(lsn) FROM tidemark.definitions WHERE lsn > ?) ORDER BY lsn
-        """,
+        "SELECT lsn, unchanged_until, seen_micros, body, snapshot FROM tidemark.definitions WHERE lsn IN (%s) ORDER BY lsn"
+            .formatted(lsns),
         row ->
             new DefinitionReading(
                 new Lsn(row.getLong(1)),
@@ -137,7 +166,6 @@ public final class StoredDefinitions {
                 row.getLong(3),
                 row.getString(4),
                 Json.read(row.getString(5), TransactionSnapshot.class)),
-        lsn.bits(),
-        lsn.bits());
+        parameters);
   }
 }

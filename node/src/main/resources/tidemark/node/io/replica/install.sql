@@ -219,6 +219,7 @@ CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_l
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness)) THEN
+    PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;
     RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.refuse_newer_plan() END;
   ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN
     RAISE 'the replica is catching up' USING ERRCODE = '40001',

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.SqlText;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,11 +9,11 @@ import tidemark.core.Problem;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.Definitions.Column;
-import tidemark.node.command.promote.convert.Definitions.Name;
-import tidemark.node.command.promote.convert.Definitions.Relation;
-import tidemark.node.command.promote.convert.Definitions.Stage;
-import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.definitions.Definitions.Column;
+import tidemark.node.io.definitions.Definitions.Name;
+import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Stage;
+import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** Finds what would go wrong in one server's conversion, while the promotion can still refuse. */

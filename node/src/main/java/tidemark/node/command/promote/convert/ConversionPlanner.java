@@ -1,5 +1,9 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.Definitions.Name;
+
+import tidemark.node.io.replica.follow.CarriedObjects;
+
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +16,11 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
-import tidemark.node.command.promote.convert.Definitions.Constraint;
-import tidemark.node.command.promote.convert.Definitions.Index;
-import tidemark.node.command.promote.convert.Definitions.Relation;
-import tidemark.node.command.promote.convert.Definitions.Stage;
-import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.definitions.Definitions.Constraint;
+import tidemark.node.io.definitions.Definitions.Index;
+import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Stage;
+import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.replica.layout.SafeDrop;
 
 /** Plans the steps that give the promoted database the source's definitions. */
@@ -102,6 +106,9 @@ public final class ConversionPlanner {
     add(Stage.LATE_OWNER);
     standIns.addSteps();
     List.of(Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER).forEach(this::add);
+    for (Statement own : new CarriedObjects(session).handOver(promotedTables.all(Name.class))) {
+      relate(steps.add(ConversionPhase.CONVERT, own.subject(), own.sql()), own);
+    }
     for (List<Relation> family : openLast) {
       ConversionStep step = tables.open(family, ConversionPhase.UNIQUE_INDEXES);
       foreignKeys().stream()

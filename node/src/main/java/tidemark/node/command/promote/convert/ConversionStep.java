@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import tidemark.node.Json;
-import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.io.definitions.Definitions.Name;
 
 /**
  * One step, while it is being planned.

@@ -1,5 +1,7 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.ReservedWords;
+import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

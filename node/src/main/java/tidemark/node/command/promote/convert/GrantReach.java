@@ -5,10 +5,10 @@ import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import java.util.Set;
 import java.util.TreeSet;
-import tidemark.node.command.promote.convert.Definitions.Name;
-import tidemark.node.command.promote.convert.Definitions.Relation;
-import tidemark.node.command.promote.convert.Definitions.Stage;
-import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.definitions.Definitions.Name;
+import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Stage;
+import tidemark.node.io.definitions.Definitions.Statement;
 
 /**
  * What a grant on a relation opens: its partitions and children, and the relations that its query

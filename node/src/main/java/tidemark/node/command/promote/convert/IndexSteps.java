@@ -1,5 +1,7 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.SqlText;
+import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,8 +16,8 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
-import tidemark.node.command.promote.convert.Definitions.Index;
-import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Index;
+import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**

@@ -3,9 +3,9 @@ package tidemark.node.command.promote.convert;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import tidemark.node.command.promote.convert.Definitions.Relation;
-import tidemark.node.command.promote.convert.Definitions.Stage;
-import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Stage;
+import tidemark.node.io.definitions.Definitions.Statement;
 
 /**
  * The tables with row security or grants on columns, by the definitions. A catalog of format 5 has

@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.Definitions.Column;
-import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Column;
+import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** Makes the storage of a table's current rows the table itself. */

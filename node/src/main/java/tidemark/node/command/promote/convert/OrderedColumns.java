@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**

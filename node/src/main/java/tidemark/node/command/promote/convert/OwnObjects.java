@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.SqlText;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +12,8 @@ import tidemark.core.schema.UserType;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.Definitions.Name;
-import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.definitions.Definitions.Name;
+import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 
 /**

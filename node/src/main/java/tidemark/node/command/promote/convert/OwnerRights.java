@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.Definitions.Author;
-import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Author;
+import tidemark.node.io.definitions.Definitions.Relation;
 
 /**
  * Wraps a statement so that it runs with the rights of its object's owner, and not Tidemark's.

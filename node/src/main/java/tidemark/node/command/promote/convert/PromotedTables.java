@@ -1,5 +1,7 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.SqlText;
+import tidemark.node.io.definitions.Definitions;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,15 +24,15 @@ import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.Definitions.Author;
-import tidemark.node.command.promote.convert.Definitions.Column;
-import tidemark.node.command.promote.convert.Definitions.Item;
-import tidemark.node.command.promote.convert.Definitions.Name;
-import tidemark.node.command.promote.convert.Definitions.Portability;
-import tidemark.node.command.promote.convert.Definitions.Relation;
-import tidemark.node.command.promote.convert.Definitions.Sequence;
-import tidemark.node.command.promote.convert.Definitions.Stage;
-import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.definitions.Definitions.Author;
+import tidemark.node.io.definitions.Definitions.Column;
+import tidemark.node.io.definitions.Definitions.Item;
+import tidemark.node.io.definitions.Definitions.Name;
+import tidemark.node.io.definitions.Definitions.Portability;
+import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Sequence;
+import tidemark.node.io.definitions.Definitions.Stage;
+import tidemark.node.io.definitions.Definitions.Statement;
 
 /**
  * The tables that a promoted database gets: those that were replicated, their parents, and the

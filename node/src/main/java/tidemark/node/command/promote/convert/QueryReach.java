@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.SqlText;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
@@ -12,9 +13,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import tidemark.node.command.promote.convert.Definitions.Name;
-import tidemark.node.command.promote.convert.Definitions.Stage;
-import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.definitions.Definitions.Name;
+import tidemark.node.io.definitions.Definitions.Stage;
+import tidemark.node.io.definitions.Definitions.Statement;
 
 /** What a view's query may read, through other views, functions and policies. */
 final class QueryReach {

@@ -1,10 +1,11 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import tidemark.node.base.postgres.DatabaseLocale;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.command.promote.convert.Definitions.Portability;
-import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Portability;
+import tidemark.node.io.definitions.Definitions.Relation;
 
 /**
  * The source has checked every row against its bounds and checks. This says when that is a proof on

@@ -1,5 +1,9 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.replica.follow.CarriedObjects;
+
+import tidemark.node.io.definitions.SqlText;
+import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +12,7 @@ import java.util.stream.Stream;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.command.promote.convert.Definitions.Name;
+import tidemark.node.io.definitions.Definitions.Name;
 
 /**
  * The names of the source's objects, and who may hold them on the replica.
@@ -55,10 +59,11 @@ public final class SourceNames {
     return Sql.template(SourceNames.class, "name-holders.sql", Map.of("claims", claims));
   }
 
+  /** What has been carried from the source holds no name, since the promotion withdraws it. */
   static List<Holder> holders(Session session, List<Claim> claims) throws SQLException {
     return session.list(
-        "SELECT description, role, stranger FROM (%s) holders WHERE description IS NOT NULL"
-            .formatted(holders("?::json")),
+        "SELECT description, role, stranger FROM (%s) holders WHERE description IS NOT NULL AND id NOT IN (%s)"
+            .formatted(holders("?::json"), new CarriedObjects(session).oids()),
         row -> new Holder(row.getString(1), row.getString(2), row.getBoolean(3)),
         Json.write(claims));
   }

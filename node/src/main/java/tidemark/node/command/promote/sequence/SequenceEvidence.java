@@ -5,7 +5,7 @@ import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.SequenceMark;
 import tidemark.core.schema.SequenceMark.Kind;
-import tidemark.node.command.promote.convert.Definitions.Sequence;
+import tidemark.node.io.definitions.Definitions.Sequence;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.sequence.SequenceReading.Value;
 

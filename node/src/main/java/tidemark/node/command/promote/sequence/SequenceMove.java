@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tidemark.core.capture.SequenceAllowance;
-import tidemark.node.command.promote.convert.Definitions.Sequence;
+import tidemark.node.io.definitions.Definitions.Sequence;
 import tidemark.node.io.sequence.SequenceReading;
 
 /**

@@ -13,7 +13,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionSteps;
-import tidemark.node.command.promote.convert.Definitions.Sequence;
+import tidemark.node.io.definitions.Definitions.Sequence;
 import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.TableLayout;

@@ -164,12 +164,17 @@ public final class ReaderEviction {
     }
   }
 
+  /** Call when an attempt that locks no storage has timed out on a lock. */
+  public synchronized void blocked() {
+    blockedNanos = OptionalLong.of(blockedNanos.orElse(System.nanoTime()));
+  }
+
   /**
    * Call when an attempt has timed out on a lock and been rolled back. This makes an autovacuum
    * give way.
    */
   public synchronized void blocked(Session session, CatalogDiff diff) throws SQLException {
-    blockedNanos = OptionalLong.of(blockedNanos.orElse(System.nanoTime()));
+    blocked();
     Set<Integer> tables = new HashSet<>(diff.tables());
     Map<Integer, Table> before = diff.before().tablesById();
     diff.after().tables().stream()

@@ -142,7 +142,7 @@ final class FormerViews {
     Successor successor =
         successors.getOrDefault(former.origin().relation(), new Successor("", Map.of()));
     return session.text(
-        Sql.load(FormerViews.class, "former-definition.sql"),
+        "SELECT tidemark_data.former_definition(?::regclass, ?, ?, nullif(?, '')::regclass, ?::text[])",
         former.view(),
         former.origin().name(),
         former.origin().relation(),

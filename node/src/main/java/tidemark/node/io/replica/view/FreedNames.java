@@ -95,7 +95,16 @@ public record FreedNames(Session session) {
 
   /** Gives up the names that the change's new types need. {@link FreedColumns#cover} keeps them. */
   public FreedColumns.Earlier releaseForTypes(CatalogDiff diff) throws SQLException {
-    return release(ReaderViews.newTypes(diff).stream().map(UserType::name));
+    List<UserType> types = ReaderViews.newTypes(diff);
+    for (UserType type : types) {
+      session.execute(yieldingTo(type));
+    }
+    return release(types.stream().map(UserType::name));
+  }
+
+  /** The statement that frees a type's name, if it was carried before a table needed it. */
+  public static String yieldingTo(UserType type) {
+    return "SELECT tidemark_data.yield_name(%s);\n".formatted(Sql.literal(type.name()));
   }
 
   /** The names are qualified, and quoted as in SQL. */

@@ -1,5 +1,9 @@
 package tidemark.node.io.replica.view;
 
+import tidemark.core.schema.ReadLimits;
+
+import tidemark.node.Json;
+
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -439,8 +443,25 @@ public final class ReaderViews {
             + " SELECT tidemark_data.refuse_partial_dumps(%s)".formatted(name);
     // A head sends row locks on to its shards, which refuse them.
     return shardGuard.isEmpty()
-        ? create + "; SELECT tidemark_data.forbid_row_locks(" + name + ")"
+        ? create + "; SELECT tidemark_data.forbid_row_locks(" + name + ")" + note(id, view, since)
         : create;
+  }
+
+  /** Has the view get the source's grants and policies; see {@code row-filter.sql}. */
+  private String note(int id, View view, Lsn since) {
+    record Limits(String table, List<ReadLimit> limits, boolean ownRowSecurity) {}
+    ReadLimits all = diff.after().limits();
+    boolean ownRowSecurity =
+        all.declared().containsKey(id)
+            && all.declared().get(id).limits().stream()
+                .anyMatch(limit -> limit.kind() == ReadLimit.Kind.ROW_SECURITY);
+    Limits limits = new Limits(view.schema() + "." + view.name(), all.on(id), ownRowSecurity);
+    return "; SELECT tidemark_data.note_view(%d, %s, %d, %s)"
+        .formatted(
+            id,
+            Sql.literal(view.qualified()),
+            since.bits(),
+            all.on(id).isEmpty() ? "NULL" : Sql.literal(Json.write(limits)));
   }
 
   /** A head's further condition for its shards, if the table has money at any depth. */
@@ -470,7 +491,7 @@ public final class ReaderViews {
     View view = after.get(id);
     String arguments =
         "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
-    String readable = exempt(id, view) + (shardGuard.isEmpty() ? unquarantined(id, view) : "");
+    String readable = shardGuard.isEmpty() ? unquarantined(id, view) : exempt(id, view);
     if (!floor.equals(Lsn.ZERO)) {
       readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
       readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";

@@ -1,5 +1,7 @@
 package tidemark.node.role.gate.diagnosis;
 
+import tidemark.node.io.replica.follow.NotCarried;
+
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -60,6 +62,7 @@ public final class UpstreamPoller {
   private final NodeConfig self;
   private final long begunNanos = System.nanoTime();
   private volatile String replicator = "";
+  private final NotCarried notCarried = new NotCarried();
   private volatile CaptureWarnings.Messages notes = CaptureWarnings.Messages.BLANK;
   private volatile Optional<SourceReading> sourceReading = Optional.empty();
   private volatile Optional<Exception> refusal = Optional.empty();
@@ -198,9 +201,14 @@ public final class UpstreamPoller {
     return Status.Source.of(reading, read, problem.filter(unused -> reading.isEmpty()));
   }
 
+  public NotCarried notCarried() {
+    return notCarried;
+  }
+
   List<String> warnings() {
     List<String> warnings = new ArrayList<>(notes.warnings());
     warnings.addAll(abandonedSlots);
+    warnings.addAll(notCarried.warnings());
     long called = nodeHealth.map(NodeHealth::atNanos).orElse(begunNanos);
     if (!config.isAlone() && isStale(called)) {
       warnings.add("ZooKeeper has not answered the gate for " + since(called));

@@ -1,5 +1,7 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.io.replica.follow.DefinitionFollower;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
@@ -170,8 +172,14 @@ public final class CopyConnection {
     new RenewedProofs(session.session()).closeUnproven();
     session.forbidRowLocks();
     session.recordLocation(copy.uri());
-    session.showDeferredViews(
-        new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter()));
+    session.showDeferredViews(newEviction());
+    if (!copy.behindHead()) {
+      DefinitionFollower definitions = session.followDefinitions(newEviction());
+      scope.spawnQuietlyWithRetry(
+          "following definitions on " + name,
+          inner ->
+              definitions.watch(replica.openForKeys(inner, "follow"), name, term.notCarried()));
+    }
     session.watchQuarantine(
         relations -> controller.post(new CopyEvent.QuarantineRead(name, relations)));
     if (copy.behindHead()) {
@@ -198,6 +206,10 @@ public final class CopyConnection {
             session.isCurrent(),
             session.unwaited()));
     return session;
+  }
+
+  private ReaderEviction newEviction() {
+    return new ReaderEviction(Database.replica(copy.uri()), term.config().apply().evictAfter());
   }
 
   private void readPromotedPeers(PublishSession session) throws Exception {

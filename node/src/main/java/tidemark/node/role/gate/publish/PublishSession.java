@@ -1,5 +1,7 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.io.replica.follow.DefinitionFollower;
+
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -67,6 +69,7 @@ public final class PublishSession {
   private final int[] channels;
   private final Site site;
   private final long copiesOfShard;
+  private Optional<DefinitionFollower> definitions = Optional.empty();
   private int gateTerm;
   private boolean needsPermission;
   private long catalogNumber = -1;
@@ -183,16 +186,28 @@ public final class PublishSession {
     }
   }
 
+  /** For a single server: the source's definitions change with each LSN that readers get. */
+  DefinitionFollower followDefinitions(ReaderEviction eviction) throws SQLException {
+    definitions =
+        Optional.of(DefinitionFollower.ofSingleServer(session, eviction, queues, gateTerm));
+    return definitions.get();
+  }
+
+  private <T> Optional<T> withDefinitions(DefinitionFollower.Publication<T> statement)
+      throws SQLException {
+    return definitions.isPresent() ? definitions.get().publish(session, statement) : statement.run();
+  }
+
   /** Returns the LSN that readers now see. */
   public TimedLsn reveal(TimedLsn whole) throws SQLException {
-    return session
+    return withDefinitions(() -> session
         .first(
             REVEAL,
             Session::timedLsn,
             whole.lsn().bits(),
             whole.micros(),
             gateTerm,
-            !needsPermission)
+            !needsPermission))
         .orElseThrow(() -> new SQLException("the replica is being rebuilt", "40001"));
   }
 
@@ -203,19 +218,19 @@ public final class PublishSession {
 
   /** See {@link tidemark.core.controller.CopyAction.Publish}. */
   TimedLsn publish(PublishProposal proposal, boolean reveal) throws SQLException {
-    return session
-        .first(PUBLISH, this::published, parameters(proposal, reveal))
+    return withDefinitions(() -> session
+        .first(PUBLISH, this::published, parameters(proposal, reveal)))
         .orElseThrow(PublishSession::unpublishable);
   }
 
   /** Publishes, and also returns the cursors, which costs more with many channels. */
   public Checkpoint checkpoint(PublishProposal proposal, boolean reveal) throws SQLException {
-    return session
+    return withDefinitions(() -> session
         .first(
             CHECKPOINT,
             row ->
                 new Checkpoint(published(row), new QueueCursors(numbers(row, 8), numbers(row, 9))),
-            parameters(proposal, reveal, channels, channels))
+            parameters(proposal, reveal, channels, channels)))
         .orElseThrow(PublishSession::unpublishable);
   }
 
@@ -278,6 +293,9 @@ public final class PublishSession {
    * readers in.
    */
   public void markCurrent() throws SQLException {
+    if (definitions.isPresent()) {
+      definitions.get().followFilling(session);
+    }
     String statement =
         "WITH old AS (DELETE FROM %1$s WHERE NOT (%4$s)) INSERT INTO %1$s SELECT pg_postmaster_start_time()%3$s WHERE ? OR %2$s RETURNING true"
             .formatted(

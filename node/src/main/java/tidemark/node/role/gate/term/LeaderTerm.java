@@ -1,5 +1,7 @@
 package tidemark.node.role.gate.term;
 
+import tidemark.node.io.replica.follow.NotCarried;
+
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -21,7 +23,7 @@ public record LeaderTerm(
     LedgerClient ledgers,
     Leadership leadership,
     ControllerDriver controller,
-    Supplier<DatabaseSettings> sourceSettings) {
+    Supplier<DatabaseSettings> sourceSettings, NotCarried notCarried) {
   Optional<SourceNotes> sourceNotes(Scope scope) throws SQLException {
     return Source.of(config).notes(scope, setup.slot());
   }

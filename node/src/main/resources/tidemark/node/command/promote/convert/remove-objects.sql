@@ -8,10 +8,10 @@ BEGIN
     SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace
     WHERE nspname ~ '^tidemark_retired_'
       AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
-    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent}'::text[])
+    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, source_roles, replaced_views}'::text[])
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, lsn, floor, is_long_transaction, refuse_newer_plan, readable, not_quarantined, refuse_feeding, holds_here,
-        incarnation}'::text[])
+        incarnation, is_exempt, standing, standing_planning, require_standing, refuse_replaced_views}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

@@ -1,5 +1,7 @@
 -- The statement that redefines a former view (see FormerViews). The parameters: the view; its table's name, for
--- messages; its id; its successor, or ''; and for each of its columns, the name that it has in the successor, or ''.
+-- messages; its id; its successor, or null; and for each of its columns, the name that it has in the successor, or ''.
+CREATE FUNCTION tidemark_data.former_definition(former regclass, table_name text, relation int4, successor regclass, names text[])
+  RETURNS text LANGUAGE sql STABLE AS $$
 SELECT format(
   'CREATE OR REPLACE VIEW %s AS SELECT %s %s', former,
   (SELECT string_agg(
@@ -26,5 +28,4 @@ SELECT format(
       ARRAY(
         SELECT attnum FROM unnest(names) WITH ORDINALITY kept(name, place)
         LEFT JOIN pg_attribute ON attrelid = successor AND attname = name::name ORDER BY place)) END)
-FROM (SELECT ?::regclass, ?::text, ?::int4, nullif(?, '')::regclass, ?::text[])
-  given(former, table_name, relation, successor, names)
+$$;

@@ -77,7 +77,8 @@ BEGIN
     schemas := schemas || (SELECT nspname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE pg_class.oid = view);
     definitions := definitions || (
       SELECT format(
-        'CREATE OR REPLACE VIEW %s AS SELECT %s FROM (%s) kept', view,
+        'CREATE OR REPLACE VIEW %s%s AS SELECT %s FROM (%s) kept', view,
+        (SELECT ' WITH (' || array_to_string(reloptions, ', ') || ')' FROM pg_class WHERE oid = view),
         string_agg(
           format(
             '%1$I::%2$s%3$s AS %1$I', attname, format_type(atttypid, atttypmod),

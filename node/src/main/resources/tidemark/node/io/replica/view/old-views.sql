@@ -2,7 +2,7 @@
 -- whether it has one of the given names, and whether anything else depends on it or on its row type.
 SELECT v.oid::regclass::text, nspname, relname,
   ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = v.oid AND attnum > 0 ORDER BY attnum),
-  v.oid IN (SELECT to_regclass(unnest(?::text[]))::oid) IS TRUE,
+  v.oid IN (SELECT to_regclass(unnest(?::text[]))::oid) IS TRUE OR nspname = 'tidemark_data', -- See owners_view.
   EXISTS (
     SELECT FROM (
         VALUES ('pg_class'::regclass, v.oid), ('pg_type', y.oid), ('pg_type', y.typarray)) own(catalog, object),

@@ -1,13 +1,21 @@
--- Called in the view of a table that has a ReadLimit. "exempt" has the source's roles, which are matched by name.
+-- Whether none of these ReadLimits applies to a role. "exempt" has the source's roles, which are matched by name.
 -- Whoever has Tidemark's rights can read the storage anyway.
+CREATE FUNCTION tidemark.is_exempt(limits jsonb, reader name) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN pg_has_role(reader, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark_data'), 'USAGE') OR (
+    SELECT bool_and(
+      EXISTS (SELECT FROM unnest(exempt) role WHERE pg_has_role(reader, to_regrole(quote_ident(role))::oid, 'USAGE'))
+      OR CASE kind
+        WHEN 'ROW_SECURITY' THEN (SELECT rolbypassrls FROM pg_roles WHERE rolname = reader)
+        ELSE pg_has_role(reader, 'pg_read_all_data', 'USAGE') END)
+    FROM jsonb_to_recordset(limits) each(kind text, exempt text[]));
+END $$;
+
+-- For the ways to a table that has a ReadLimit which do not lead through its filter (row-filter.sql).
 CREATE FUNCTION tidemark_data.exempt_from(kind text, exempt text[], name text) RETURNS boolean
   LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF pg_has_role((SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark_data'), 'USAGE')
-    OR EXISTS (SELECT FROM pg_roles WHERE rolname = ANY (exempt::name[]) AND pg_has_role(oid, 'USAGE'))
-    OR (CASE kind
-      WHEN 'ROW_SECURITY' THEN (SELECT rolbypassrls FROM pg_roles WHERE rolname = current_user)
-      ELSE pg_has_role('pg_read_all_data', 'USAGE') END) THEN
+  IF tidemark.is_exempt(jsonb_build_array(jsonb_build_object('kind', kind, 'exempt', exempt)), current_user) THEN
     RETURN true;
   ELSIF kind = 'ROW_SECURITY' THEN
     RAISE 'permission denied for table %, which has row security on the source', name USING ERRCODE = '42501',
@@ -27,4 +35,4 @@ END $$;
 -- so the view also calls exempt_from() as it runs.
 CREATE FUNCTION tidemark_data.exempt_from_planning(kind text, exempt text[], name text) RETURNS boolean
   LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN tidemark_data.exempt_from(kind, exempt, name);
-GRANT EXECUTE ON FUNCTION tidemark_data.exempt_from, tidemark_data.exempt_from_planning TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.is_exempt, tidemark_data.exempt_from, tidemark_data.exempt_from_planning TO PUBLIC;

@@ -7,7 +7,13 @@ DECLARE
 BEGIN
   FOR part IN
     SELECT oid::regclass AS name, relrowsecurity FROM pg_class
-    WHERE oid = ANY ('{versions}'::regclass::oid || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = '{versions}'::regclass))
+    WHERE oid = ANY ('{versions}'::regclass::oid || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = '{versions}'::regclass) || ARRAY(
+      -- Its earlier storage, which has not been swept yet.
+      SELECT objid FROM pg_namespace n JOIN pg_depend ON (refclassid, refobjid) = (n.tableoid, n.oid)
+      WHERE nspname ~ '^tidemark_retired_\d' AND classid = 'pg_class'::regclass AND (
+        SELECT relkind = 'r' AND substring(relname FROM '_\d+$') = substring('{versions}' FROM '(_\d+)"?$')
+          AND tidemark.has_trusted_owner(oid)
+        FROM pg_class WHERE oid = objid)))
     ORDER BY oid
   LOOP
     IF part.relrowsecurity THEN
@@ -15,6 +21,19 @@ BEGIN
     END IF;
     IF condition <> '' THEN
       EXECUTE format('CREATE POLICY _tm_limit ON %1$s USING (%2$s); ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY', part.name, condition);
+    END IF;
+  END LOOP;
+  -- The tables that hold rows of any table on their way show none while one has a policy. A superuser need not lock them.
+  FOR part IN
+    SELECT oid::regclass AS name, NOT relrowsecurity AS secure FROM pg_class
+    WHERE relnamespace = 'tidemark_data'::regnamespace AND relname IN ('stage', 'fragment', 'handover', 'inserted', 'former_row')
+      AND relrowsecurity <> EXISTS (SELECT FROM pg_policy WHERE polname = '_tm_limit')
+    ORDER BY oid
+  LOOP
+    IF current_setting('is_superuser')::bool THEN
+      UPDATE pg_class SET relrowsecurity = part.secure WHERE oid = part.name;
+    ELSE
+      EXECUTE format('ALTER TABLE %s %s ROW LEVEL SECURITY', part.name, CASE WHEN part.secure THEN 'ENABLE' ELSE 'DISABLE' END);
     END IF;
   END LOOP;
   IF condition <> '' AND current_setting('is_superuser')::bool THEN

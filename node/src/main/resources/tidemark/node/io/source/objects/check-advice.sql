@@ -21,11 +21,16 @@ FROM (
       ARRAY(SELECT t.oid::regclass::text FROM ({tables}) t WHERE t.publishable AND NOT t.identified ORDER BY 1),
       'Without a primary key that is FULL, which logs the whole old row at each update. '
       '"tidemark destroy" restores the former identity.'),
-    ('tables with row security or grants on columns are denied on the replica to the roles that those limit',
+    ('on tables with row security or grants on columns, only the source''s grants count on the replica',
      ARRAY(
        SELECT c.oid::regclass::text FROM ({selected}) chosen JOIN pg_class c USING (oid)
        WHERE json_array_length({read_limits}) > 0 ORDER BY 1),
-     'So are their parents, partitions and children. See "Row security and column grants" in docs/security.md.'),
+     'The same holds for their parents, partitions and children. See "Row security and column grants" in docs/security.md.'),
+    ('materialized views are not carried to the replica, nor are the views that read them',
+     ARRAY(
+       SELECT oid::regclass::text FROM pg_class
+       WHERE relkind = 'm' AND relnamespace::regnamespace::text !~ '^tidemark_' ORDER BY 1),
+     'Create and refresh them there yourself.'),
     ('unlogged and foreign tables are not replicated',
      ARRAY(
        SELECT c.oid::regclass::text FROM ({selected}) c

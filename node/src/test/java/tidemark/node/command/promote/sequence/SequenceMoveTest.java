@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import tidemark.node.command.promote.convert.Definitions.Sequence;
+import tidemark.node.io.definitions.Definitions.Sequence;
 import tidemark.node.io.sequence.SequenceReading;
 
 class SequenceMoveTest {

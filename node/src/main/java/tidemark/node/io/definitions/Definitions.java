@@ -1,4 +1,4 @@
-package tidemark.node.command.promote.convert;
+package tidemark.node.io.definitions;
 
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import tidemark.node.base.postgres.Sql;
  */
 public record Definitions(List<Item> items) {
   /** One definition. */
-  sealed interface Item {
+  public sealed interface Item {
     /** The source's OID of the object that it belongs to; 0 if there is none. */
     int owner();
   }
@@ -28,11 +28,11 @@ public record Definitions(List<Item> items) {
    * @param target in that case, what follows {@code ALTER} to name the object
    * @param owningRole the object's owner
    */
-  record Author(int owner, String role, String name, boolean owns, String target, String owningRole)
+  public record Author(int owner, String role, String name, boolean owns, String target, String owningRole)
       implements Item {}
 
   /** What the source's server brings to the meaning of its definitions. */
-  record Server(String locale) implements Item {
+  public record Server(String locale) implements Item {
     @Override
     public int owner() {
       return 0;
@@ -45,9 +45,9 @@ public record Definitions(List<Item> items) {
    * @param role the object's owner, not quoted
    * @param arguments the types of a function's arguments
    */
-  record Name(int owner, Namespace kind, String name, String role, String arguments)
+  public record Name(int owner, Namespace kind, String name, String role, String arguments)
       implements Item {
-    enum Namespace {
+    public enum Namespace {
       SCHEMA,
       RELATION,
       TYPE,
@@ -56,14 +56,14 @@ public record Definitions(List<Item> items) {
   }
 
   /** Where else a partition key or a check is sure to judge a row as it does on the source. */
-  enum Portability {
+  public enum Portability {
     ANY_SERVER,
     SAME_LOCALE,
     NONE
   }
 
   /** A plain or partitioned table. */
-  record Relation(
+  public record Relation(
       int owner,
       String name,
       boolean unlogged,
@@ -73,27 +73,27 @@ public record Definitions(List<Item> items) {
       List<Integer> parents,
       String bound)
       implements Item {
-    boolean isPartitioned() {
+    public boolean isPartitioned() {
       return !partitionKey.isEmpty();
     }
 
-    boolean isPartitionedByExpression() {
+    public boolean isPartitionedByExpression() {
       return partitionKey.indexOf('(') != partitionKey.lastIndexOf('(');
     }
   }
 
   /** A column; {@code generated} is its expression. */
-  record Column(
+  public record Column(
       int number, String name, String type, boolean notNull, String generated, boolean virtual) {
-    String unquoted() {
+    public String unquoted() {
       return SqlText.unquoted(name);
     }
 
-    String plain() {
+    public String plain() {
       return name + " " + type;
     }
 
-    String declaration() {
+    public String declaration() {
       return generated.isEmpty()
           ? plain()
           : "%s GENERATED ALWAYS AS (%s) %s"
@@ -108,7 +108,7 @@ public record Definitions(List<Item> items) {
    * @param parent the index of a partitioned table that it is a part of
    * @param parsesOwnType whether it has a literal of a user's type, which may be read by user code
    */
-  record Index(
+  public record Index(
       int owner,
       String table,
       String name,
@@ -129,7 +129,7 @@ public record Definitions(List<Item> items) {
    * @param referenced the OID of that index's table
    * @param callsVolatile whether checking it can have side effects
    */
-  record Constraint(
+  public record Constraint(
       int owner,
       Kind kind,
       String target,
@@ -141,19 +141,19 @@ public record Definitions(List<Item> items) {
       Portability portability,
       boolean callsVolatile)
       implements Item {
-    enum Kind {
+    public enum Kind {
       CHECK,
       DOMAIN,
       FOREIGN_KEY
     }
 
-    boolean isInheritedCheck() {
+    public boolean isInheritedCheck() {
       return kind == Kind.CHECK
           && definition.startsWith("CHECK")
           && !definition.matches("(?s).*\\) NO INHERIT[A-Z ]*");
     }
 
-    Constraint on(Relation table) {
+    public Constraint on(Relation table) {
       return new Constraint(
           table.owner(),
           kind,
@@ -167,15 +167,15 @@ public record Definitions(List<Item> items) {
           callsVolatile);
     }
 
-    String subject() {
+    public String subject() {
       return "constraint %s on %s".formatted(name, target);
     }
 
-    String targetKind() {
+    public String targetKind() {
       return kind == Kind.DOMAIN ? "DOMAIN" : "TABLE";
     }
 
-    String add() {
+    public String add() {
       return "ALTER %s %s ADD CONSTRAINT %s %s"
           .formatted(targetKind(), target, Sql.name(name), definition);
     }
@@ -184,11 +184,11 @@ public record Definitions(List<Item> items) {
      * If the source has not validated the constraint, its definition already says {@code NOT
      * VALID}.
      */
-    String addUnchecked() {
+    public String addUnchecked() {
       return valid ? add() + " NOT VALID" : add();
     }
 
-    String validate() {
+    public String validate() {
       return "ALTER %s %s VALIDATE CONSTRAINT %s".formatted(targetKind(), target, Sql.name(name));
     }
   }
@@ -213,11 +213,11 @@ public record Definitions(List<Item> items) {
    *
    * @param creates the OID of the object that it creates; 0 if there is none
    */
-  record Statement(Stage stage, int owner, int creates, String subject, String sql)
+  public record Statement(Stage stage, int owner, int creates, String subject, String sql)
       implements Item {}
 
   /** When a statement is run. */
-  enum Stage {
+  public enum Stage {
     /** What tables are made from: schemas, roles, extensions, collations, types and sequences. */
     FOUNDATION,
     /** The functions that depend on no table. */
@@ -295,7 +295,7 @@ public record Definitions(List<Item> items) {
     }
   }
 
-  static Definitions parse(String json) {
+  public static Definitions parse(String json) {
     Body body = Json.read(json, Body.class);
     return new Definitions(
         Stream.<List<? extends Item>>of(
@@ -311,7 +311,7 @@ public record Definitions(List<Item> items) {
             .toList());
   }
 
-  <T extends Item> List<T> all(Class<T> kind) {
+  public <T extends Item> List<T> all(Class<T> kind) {
     return items.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 }

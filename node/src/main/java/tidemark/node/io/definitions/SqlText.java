@@ -1,4 +1,10 @@
-package tidemark.node.command.promote.convert;
+package tidemark.node.io.definitions;
+
+import java.util.stream.Stream;
+
+import java.util.stream.IntStream;
+
+import java.util.Arrays;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Finds the names in SQL as PostgreSQL prints it, with only {@code pg_catalog} on the path. */
-final class SqlText {
+public final class SqlText {
   private static final String IDENTIFIER = "(?:\"(?:[^\"]|\"\")++\"|[a-z_][a-z0-9_]*+)";
   private static final String OPERATOR = "[-+*/<>=~!@#%^&|`?]++(?=\\))";
   private static final Pattern PART = Pattern.compile(IDENTIFIER + "|" + OPERATOR);
@@ -20,12 +26,15 @@ final class SqlText {
           "(?s)(?:'[^']*+')++(?:::regclass)?|(\\$[a-z]++\\$).*?\\1|%1$s(?:\\.(?:%1$s|%2$s))?"
               .formatted(IDENTIFIER, OPERATOR));
 
+  private static final Pattern QUOTED =
+      Pattern.compile("(?s)'[^']*+'|\"[^\"]*+\"|(\\$[a-z]++\\$).*?\\1");
+
   private static final String REGCLASS = "'::regclass";
 
   private SqlText() {}
 
   /** Each name with its schema, as two parts without quotes. */
-  static List<List<String>> qualifiedNames(String sql) {
+  public static List<List<String>> qualifiedNames(String sql) {
     List<List<String>> names = new ArrayList<>();
     for (String token : TOKEN.matcher(sql).results().map(MatchResult::group).toList()) {
       if (token.endsWith(REGCLASS)) {
@@ -37,11 +46,43 @@ final class SqlText {
     return names.stream().filter(name -> name.size() == 2).distinct().toList();
   }
 
-  static List<String> parts(String name) {
+  /** The same as they are printed, but for those in literals. */
+  public static List<String> printedNames(String sql) {
+    return TOKEN
+        .matcher(sql)
+        .results()
+        .map(MatchResult::group)
+        .filter(token -> isName(token) && token.contains("."))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * The groups of each match, empty where they took no part. To the pattern, all that is inside
+   * quotes of any kind looks like underscores, so no user's text can pass for a key word.
+   */
+  public static Stream<List<String>> find(Pattern pattern, String sql) {
+    char[] masked = sql.toCharArray();
+    QUOTED
+        .matcher(sql)
+        .results()
+        .forEach(quoted -> Arrays.fill(masked, quoted.start() + 1, quoted.end() - 1, '_'));
+    return pattern
+        .matcher(new String(masked))
+        .results()
+        .map(
+            match ->
+                IntStream.rangeClosed(1, match.groupCount())
+                    .mapToObj(
+                        i -> match.start(i) < 0 ? "" : sql.substring(match.start(i), match.end(i)))
+                    .toList());
+  }
+
+  public static List<String> parts(String name) {
     return PART.matcher(name).results().map(part -> unquoted(part.group())).toList();
   }
 
-  static String unquoted(String identifier) {
+  public static String unquoted(String identifier) {
     return identifier.startsWith("\"")
         ? identifier.substring(1, identifier.length() - 1).replace("\"\"", "\"")
         : identifier;
@@ -62,12 +103,12 @@ final class SqlText {
   }
 
   /** For comparing texts, one of which quotes all names. It may not be valid SQL. */
-  static String withoutNeedlessQuotes(String sql) {
+  public static String withoutNeedlessQuotes(String sql) {
     return replaceNames(sql, name -> name.replaceFirst("^\"([a-z_][a-z0-9_]*)\"$", "$1"));
   }
 
   /** Quotes each part of a name that is one of these words. */
-  static String quote(String sql, Set<String> words) {
+  public static String quote(String sql, Set<String> words) {
     return replaceNames(
         sql,
         name ->

@@ -1,4 +1,4 @@
-package tidemark.node.command.promote.convert;
+package tidemark.node.io.definitions;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.io.definitions.DefinitionReader;
 
 /**
  * The words that the replica's release does not take for a name. A source of another release may
@@ -32,8 +31,7 @@ public record ReservedWords(Set<String> words) {
   /** The definitions, with quotes around the names that need them only here. */
   public String quoteIn(String definitions) {
     ObjectNode body = Json.read(definitions, ObjectNode.class);
-    Set<String> newer = new HashSet<>(words);
-    body.path("server").path("reserved_words").forEach(word -> newer.remove(word.asText()));
+    Set<String> newer = unknownTo(body);
     for (Map.Entry<String, JsonNode> list : body.properties()) {
       if (list.getValue().isArray()) {
         quote(list.getKey(), list.getValue(), newer);
@@ -42,7 +40,14 @@ public record ReservedWords(Set<String> words) {
     return Json.write(body);
   }
 
-  private static void quote(String list, JsonNode items, Set<String> newer) {
+  /** Those that the source of these definitions does not have. */
+  Set<String> unknownTo(ObjectNode body) {
+    Set<String> newer = new HashSet<>(words);
+    body.path("server").path("reserved_words").forEach(word -> newer.remove(word.asText()));
+    return newer;
+  }
+
+  static void quote(String list, JsonNode items, Set<String> newer) {
     for (JsonNode item : items) {
       for (Map.Entry<String, JsonNode> field : List.copyOf(item.properties())) {
         if (field.getValue().isArray()) {

@@ -1,0 +1,49 @@
+package tidemark.node.io.definitions;
+
+import java.sql.SQLException;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.postgres.UnconvertedText;
+
+/**
+ * Reads the source's roles and their memberships, by which its policies go. Changing those fires no
+ * event trigger.
+ */
+final class SourceRoles {
+  /** Of a reading that a copy has stored, which keeps only the latest roles. */
+  static final String UNKNOWN = "";
+
+  private static final String FINGERPRINT =
+      """
+      SELECT concat_ws(' ', count(*), sum(xmin::text::int8),
+        (SELECT sum(hashtextextended(concat(oid, rolname, rolsuper, rolinherit, rolbypassrls) COLLATE "C", 0)) FROM pg_roles),
+        (SELECT datdba FROM pg_database WHERE datname = current_database()))
+      FROM pg_auth_members
+      """;
+
+  private static final String ROLES = Sql.load(SourceRoles.class, "roles.sql");
+
+  private final Session source;
+  private String fingerprint = "";
+  private String roles = UNKNOWN;
+
+  SourceRoles(Session source) {
+    this.source = source;
+  }
+
+  /** The JSON for {@code store_source_roles()}. Cheap if nothing has changed. */
+  String read() throws SQLException {
+    String now = source.text(FINGERPRINT);
+    if (!now.equals(fingerprint)) {
+      roles = UnconvertedText.readJson(source, ROLES);
+      fingerprint = now;
+    }
+    return roles;
+  }
+
+  static String storing(String roles) {
+    return roles.equals(UNKNOWN)
+        ? ""
+        : "SELECT tidemark_data.store_source_roles(%s)".formatted(Sql.literal(roles));
+  }
+}

@@ -1,0 +1,103 @@
+package tidemark.node.io.replica.follow;
+
+import com.google.common.collect.Iterables;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.definitions.DefinitionReplay;
+import tidemark.node.io.definitions.ReservedWords;
+import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.follow.WantedObject.Key;
+
+/**
+ * What a server should have at an LSN, and which of that it has not been told. It starts from one
+ * reading, and then does work only for the objects that each commit has changed.
+ */
+final class WantedObjects {
+  private static final int OBJECTS_PER_STATEMENT = 200;
+
+  private final Set<String> wordsToQuote;
+  private final Optional<DefinitionReplay> replay;
+  private final Map<Integer, List<Key>> keysByOwner = new HashMap<>();
+  private final Map<Key, WantedObject> objects = new HashMap<>();
+  private final Set<Key> unsent = new HashSet<>();
+  private Lsn lsn = Lsn.ZERO;
+
+  WantedObjects(StoredDefinitions stored, ReservedWords reserved, Lsn at) throws SQLException {
+    replay = stored.readingFor(at).map(DefinitionReplay::new);
+    wordsToQuote = replay.map(it -> it.wordsToQuote(reserved)).orElse(Set.of());
+    advance(stored, at);
+  }
+
+  /** The LSN of the reading that it has started from; zero if there was none. */
+  Lsn reading() {
+    return replay.map(DefinitionReplay::readAt).orElse(Lsn.ZERO);
+  }
+
+  void advance(StoredDefinitions stored, Lsn to) throws SQLException {
+    if (replay.isEmpty()) {
+      return;
+    }
+    DefinitionReplay definitions = replay.get();
+    stored.replay(definitions, lsn, to);
+    lsn = lsn.max(to);
+    for (int owner : definitions.takeChanged()) {
+      List<WantedObject> now =
+          ObjectDefinition.wantedOf(
+              definitions.namesAndStatementsOf(owner, wordsToQuote), definitions.isUnprinted(owner));
+      List<Key> keys = now.stream().map(WantedObject::key).toList();
+      for (Key key : Objects.requireNonNullElse(keysByOwner.put(owner, keys), List.<Key>of())) {
+        if (!keys.contains(key)) {
+          objects.remove(key);
+          unsent.add(key);
+        }
+      }
+      for (WantedObject object : now) {
+        if (!object.equals(objects.put(object.key(), object))) {
+          unsent.add(object.key());
+        }
+      }
+    }
+  }
+
+  /** For a server whose state is not known: it is told of all that it has, or should have. */
+  void compareWith(Session server) throws SQLException {
+    unsent.addAll(
+        server.list(
+            "SELECT object, kind FROM tidemark_data.followed WHERE wanted IS NOT NULL",
+            row -> new Key(row.getInt(1), WantedObject.Kind.valueOf(row.getString(2)))));
+  }
+
+  /** For a server that has been told the earlier ones. */
+  void compareWith(WantedObjects earlier) {
+    unsent.addAll(earlier.objects.keySet());
+    unsent.removeIf(key -> Objects.equals(objects.get(key), earlier.objects.get(key)));
+    unsent.addAll(earlier.unsent);
+  }
+
+  /** {@link #committed} has to follow. */
+  void send(Session server) throws SQLException {
+    for (List<Key> some : Iterables.partition(unsent, OBJECTS_PER_STATEMENT)) {
+      server.call(
+          "SELECT tidemark_data.want(?::jsonb, ?::jsonb)",
+          Json.write(some.stream().map(objects::get).filter(Objects::nonNull).toList()),
+          Json.write(some.stream().filter(key -> !objects.containsKey(key)).toList()));
+    }
+  }
+
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
+  }
+
+  void committed() {
+    unsent.clear();
+  }
+}

@@ -1,0 +1,12 @@
+-- See DefinitionFollower.State.
+SELECT tidemark.lsn(),
+  concat_ws(' ',
+    (SELECT sum(hashtextextended(concat(oid, rolname, rolsuper, rolcreaterole, rolreplication, rolbypassrls) COLLATE "C", 0))
+     FROM pg_roles),
+    (SELECT concat(count(*), ' ', sum(xmin::text::int8))
+     FROM (
+       SELECT xmin FROM pg_auth_members UNION ALL SELECT xmin FROM tidemark.source_roles
+       UNION ALL SELECT xmin FROM pg_extension) versions),
+    (SELECT sum(tidemark_data.holder_of(wanted)::int8) FROM tidemark_data.followed WHERE problem IS NOT NULL)),
+  EXISTS (SELECT FROM tidemark_data.followed WHERE due_at <= (SELECT tidemark.lsn())),
+  EXISTS (SELECT FROM tidemark_data.spent)
