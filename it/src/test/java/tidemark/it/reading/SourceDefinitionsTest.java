@@ -106,7 +106,7 @@ class SourceDefinitionsTest {
 
   @SideBySide
   @ParameterizedTest
-  @EnumSource(names = {"OLD_TO_NEW"})
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
   void fromTheFirstSyncUntilAfterAPromotion(Pairing pairing) throws SQLException {
     Servers.newDatabase(pairing.to).execute(MAKE_ROLES);
     Database source = Servers.newDatabase(pairing.from);
@@ -115,6 +115,12 @@ class SourceDefinitionsTest {
       Replication replication = running.replication();
       Database replica = replication.replica();
       replication.catchUp();
+      if (running.site().isPresent()) {
+        // Its servers are new, so here the roles come after their grants.
+        replica.execute(MAKE_ROLES);
+        running.copies().forEach(copy -> copy.execute(MAKE_ROLES));
+        replication.awaitRows(replica, "SELECT has_schema_privilege('sd_north', 'bank', 'USAGE')", "t");
+      }
       assertThat(answers(replica)).containsExactlyElementsOf(answers(source));
       assertThat(replica.value("SELECT bank.is_super()")).isEqualTo("f");
       namesWhatCannotBeCarried(replication);
@@ -137,6 +143,9 @@ class SourceDefinitionsTest {
       replication.awaitOpen();
       finish(replication.cluster().command("promote", "--yes"), 0);
       assertThat(answers(running.copies().get(0))).containsExactlyElementsOf(last);
+      if (running.site().isPresent()) {
+        return; // What was made on the head stays there.
+      }
       assertThat(replica.value("SELECT has_table_privilege('pg_monitor', 'bank.sizes', 'SELECT')"))
           .isEqualTo("t");
       assertThat(replica.value("TABLE dashboard")).isEqualTo("3");

@@ -13,7 +13,7 @@ import tidemark.node.base.postgres.Sql;
 /**
  * The readings of the source's definitions, and the reports of their changes, that one copy keeps.
  */
-public final class StoredDefinitions {
+public final class StoredDefinitions implements DefinitionStore {
   /**
    * A copy can be promoted at any LSN for which it has not yet removed old row versions. While it
    * lags, it keeps the first few readings from that point on, and the last few.
@@ -124,7 +124,7 @@ public final class StoredDefinitions {
     return first;
   }
 
-  /** Gives the replay the reports of the commits above one LSN, and up to another. */
+  @Override
   public void replay(DefinitionReplay replay, Lsn above, Lsn upTo) throws SQLException {
     copy.list(
         "SELECT lsn, report FROM tidemark_data.redefinition WHERE lsn > ? AND lsn <= ? ORDER BY lsn, position",
@@ -137,12 +137,12 @@ public final class StoredDefinitions {
         upTo.bits());
   }
 
-  /** The last reading at or below the LSN. After a sync there is only one, a little above it. */
+  @Override
   public Optional<DefinitionReading> readingFor(Lsn lsn) throws SQLException {
     return readings(READING_FOR, lsn.bits()).stream().findFirst();
   }
 
-  /** Zero if there is none. */
+  @Override
   public Lsn lsnOfReadingFor(Lsn lsn) throws SQLException {
     return new Lsn(copy.number(READING_FOR, lsn.bits()));
   }

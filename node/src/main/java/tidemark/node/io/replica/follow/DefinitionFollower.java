@@ -26,8 +26,7 @@ public final class DefinitionFollower {
   private static final String STATE = Sql.load(DefinitionFollower.class, "state.sql");
 
   /** A gate that freezes in the transaction must not keep its successor waiting. */
-  private static final String BEGIN =
-      "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '4s'; SET LOCAL tidemark.stops_at_ddl = off; ";
+  private static final String IDLE_TIMEOUT = "SET LOCAL idle_in_transaction_session_timeout = '5s'";
 
   /** A statement that may raise the consistent LSN. It is empty if it has changed no row. */
   @FunctionalInterface
@@ -42,43 +41,62 @@ public final class DefinitionFollower {
    */
   private record State(Lsn lsn, String circumstances, boolean isDue, boolean hasSpent) {}
 
+  private final FollowingServer kind;
   private final ReaderEviction eviction;
-  private final String lock;
   private Optional<WantedObjects> wanted = Optional.empty();
 
-  /**
-   * @param lock a query that holds off schema changes, and says whether the server is still this
-   *     gate's
-   */
-  private DefinitionFollower(ReaderEviction eviction, String lock) {
+  public DefinitionFollower(FollowingServer kind, ReaderEviction eviction) {
+    this.kind = kind;
     this.eviction = eviction;
-    this.lock = lock;
   }
 
-  /** From now on the session can pass a commit with DDL only through {@link #publish}. */
-  public static DefinitionFollower ofSingleServer(
-      Session publisher, ReaderEviction eviction, long queues, int gateTerm) throws SQLException {
-    publisher.execute("SET tidemark.stops_at_ddl = on");
-    return new DefinitionFollower(
-        eviction,
-        "SELECT queues = %d AND (SELECT gate_term FROM tidemark.consistent ORDER BY writer DESC LIMIT 1) <= %d FROM tidemark_data.setup FOR NO KEY UPDATE"
-            .formatted(queues, gateTerm));
+  /** What a publishing session has last noted of how far the server has followed. */
+  public static String markOf(Session server) throws SQLException {
+    return server.text("SELECT mark FROM tidemark_data.following");
   }
 
-  /** Runs the statement. If it has stopped at DDL, it is run again together with that. */
-  public <T> Optional<T> publish(Session server, Publication<T> statement) throws SQLException {
-    Optional<T> outcome = statement.run();
-    return outcome.isPresent() ? outcome : follow(server, statement);
+  public static void mark(Session server, String mark) throws SQLException {
+    server.call("UPDATE tidemark_data.following SET mark = ?", mark);
   }
 
-  /** Comes before readers are let in, who then find all objects of a server that has been filled. */
-  public void followFilling(Session server) throws SQLException {
-    String filling = "(SELECT concat(id, ' ', attempt) FROM tidemark_data.setup)";
-    if (server.queryBoolean(
-        "SELECT filling <> " + filling + " FROM tidemark_data.followed_filling")) {
-      follow(server, Optional::empty);
-      server.execute("UPDATE tidemark_data.followed_filling SET filling = " + filling);
+  /**
+   * Runs the statement, and in the same transaction makes the definitions of the LSN that it has
+   * published. Those for which the lock table has no room follow in further ones.
+   */
+  public synchronized <T> Optional<T> publish(Session server, Publication<T> statement)
+      throws SQLException {
+    wantedAt(server, lsnOf(server));
+    while (true) {
+      Scope evicting = eviction.clearWayFor(server);
+      try (evicting) {
+        if (!begin(server, kind.lock())) {
+          return Optional.empty();
+        }
+        Optional<T> outcome = statement.run();
+        boolean isFinished = follow(server, Lsn.ZERO);
+        commit(server);
+        if (isFinished) {
+          return outcome;
+        }
+      } catch (SQLException e) {
+        rollBack(server, e);
+      }
     }
+  }
+
+  /**
+   * Makes the definitions of an LSN in the caller's transaction, which has to publish that, and
+   * then to call {@link #committed}. Returns false if the lock table has no room for all.
+   */
+  public synchronized boolean follow(Session server, Lsn next) throws SQLException {
+    server.execute(IDLE_TIMEOUT);
+    Lsn lsn = next.max(lsnOf(server));
+    wantedAt(server, lsn).advance(kind.definitions(server), lsn);
+    return make(server, lsn);
+  }
+
+  public synchronized void committed() {
+    wanted.ifPresent(WantedObjects::committed);
   }
 
   /** Follows new readings and roles, until it is interrupted. */
@@ -86,13 +104,16 @@ public final class DefinitionFollower {
       throws SQLException, InterruptedException {
     String circumstances = "";
     for (long poll = 0; ; poll++) {
+      kind.storeRoles(server);
       State state = stateOf(server);
-      boolean hasNews = takeUpReading(server, state.lsn());
-      if (!state.circumstances().equals(circumstances)) {
-        follow(server, () -> server.first("SELECT tidemark_data.reconsider(true)", row -> true));
+      boolean reconsiders = !state.circumstances().equals(circumstances);
+      boolean isDue =
+          takeUpReading(server, state.lsn())
+              || reconsiders
+              || state.isDue()
+              || (state.hasSpent() && poll % POLLS_PER_SWEEP == 0);
+      if (isDue && tryToCatchUp(server, reconsiders)) {
         circumstances = state.circumstances();
-      } else if (hasNews || state.isDue() || (state.hasSpent() && poll % POLLS_PER_SWEEP == 0)) {
-        follow(server, Optional::empty);
       }
       server.call(
           "UPDATE tidemark.replaced_views SET noticed = clock_timestamp() WHERE noticed = 'infinity' AND since <= ?",
@@ -117,72 +138,89 @@ public final class DefinitionFollower {
 
   /** Returns whether the server has to be told anything. Publishing goes on meanwhile. */
   private boolean takeUpReading(Session server, Lsn lsn) throws SQLException {
-    if (new StoredDefinitions(server).lsnOfReadingFor(lsn).equals(wanted(server).reading())) {
-      return false;
+    Lsn reading = kind.definitions(server).lsnOfReadingFor(lsn);
+    synchronized (this) {
+      WantedObjects objects = wanted.isPresent() ? wanted.get() : wantedAt(server, lsnOf(server));
+      if (reading.equals(objects.reading())) {
+        return objects.hasUnsent();
+      }
     }
     WantedObjects next = load(server, lsn);
     synchronized (this) {
+      next.advance(kind.definitions(server), wanted.orElseThrow().lsn());
       next.compareWith(wanted.orElseThrow());
       wanted = Optional.of(next);
       return next.hasUnsent();
     }
   }
 
-  private synchronized WantedObjects wanted(Session server) throws SQLException {
-    if (wanted.isEmpty()) {
-      WantedObjects first = load(server, lsnOf(server));
+  /** Returns false if a schema change or a reader is in the way. */
+  private synchronized boolean tryToCatchUp(Session server, boolean reconsiders)
+      throws SQLException {
+    Scope evicting = eviction.clearWayFor(server);
+    try (evicting) {
+      if (!begin(server, kind.lock() + " SKIP LOCKED")) {
+        return false;
+      }
+      if (reconsiders) {
+        server.call("SELECT tidemark_data.reconsider(true)");
+      }
+      make(server, lsnOf(server));
+      commit(server);
+      return true;
+    } catch (SQLException e) {
+      rollBack(server, e);
+      return false;
+    }
+  }
+
+  /** Those of the last DDL up to the LSN, or of earlier DDL if that has not been published. */
+  private WantedObjects wantedAt(Session server, Lsn lsn) throws SQLException {
+    if (wanted.isEmpty() || !lsn.covers(wanted.get().lsn())) {
+      kind.storeRoles(server);
+      WantedObjects first = load(server, lsn);
       first.compareWith(server);
       wanted = Optional.of(first);
     }
     return wanted.get();
   }
 
-  private static WantedObjects load(Session server, Lsn lsn) throws SQLException {
-    return new WantedObjects(new StoredDefinitions(server), ReservedWords.of(List.of(server)), lsn);
+  private WantedObjects load(Session server, Lsn lsn) throws SQLException {
+    return new WantedObjects(kind.definitions(server), ReservedWords.of(List.of(server)), lsn);
   }
 
-  /** {@code tidemark.lsn()} would not see the one that this transaction has published. */
+  /** {@code tidemark.lsn()} does not see one that this transaction has published. */
   private static Lsn lsnOf(Session server) throws SQLException {
-    return new Lsn(server.number("SELECT coalesce((SELECT lsn FROM tidemark.consistent ORDER BY writer DESC LIMIT 1), 0)"));
+    return new Lsn(
+        server.number(
+            "SELECT coalesce(tidemark.lsn(), (SELECT max(lsn) FROM tidemark.consistent), 0)"));
   }
 
-  private synchronized <T> Optional<T> follow(Session server, Publication<T> statement)
-      throws SQLException {
-    WantedObjects objects = wanted(server);
-    while (true) {
-      Scope evicting = eviction.clearWayFor(server);
-      try (evicting) {
-        server.execute(BEGIN);
-        boolean isOurs = server.queryBoolean(lock);
-        Optional<T> outcome = isOurs ? statement.run() : Optional.empty();
-        if (!isOurs) {
-          server.execute("ROLLBACK");
-          return outcome;
-        }
-        boolean isFinished = make(server, objects);
-        server.execute("COMMIT");
-        objects.committed();
-        eviction.succeeded();
-        if (isFinished) {
-          return outcome;
-        }
-      } catch (SQLException e) {
-        if (!Database.isLockWait(e)) {
-          throw e;
-        }
-        server.execute("ROLLBACK");
-        eviction.blocked();
-      }
-    }
+  private static boolean begin(Session server, String lock) throws SQLException {
+    server.execute("BEGIN; SET LOCAL tidemark.stops_at_ddl = off; " + IDLE_TIMEOUT);
+    boolean isOurs = server.queryBoolean(lock);
+    server.execute(isOurs ? ReaderEviction.SHORT_LOCK_TIMEOUT : "ROLLBACK");
+    return isOurs;
   }
 
-  /** Returns false if the lock table has no room for the rest. */
-  private static boolean make(Session server, WantedObjects objects) throws SQLException {
-    server.execute(ReaderEviction.SHORT_LOCK_TIMEOUT);
-    Lsn lsn = lsnOf(server);
-    objects.advance(new StoredDefinitions(server), lsn);
-    objects.send(server);
+  private boolean make(Session server, Lsn lsn) throws SQLException {
+    wantedAt(server, lsn).send(server);
     return server.queryBoolean(
         "SELECT tidemark_data.follow(?, ?)", lsn.bits(), LockBudget.placeholders(server));
+  }
+
+  private void commit(Session server) throws SQLException {
+    server.execute("COMMIT");
+    committed();
+    eviction.succeeded();
+  }
+
+  /** Throws the failure, unless it is a wait for a lock. */
+  private void rollBack(Session server, SQLException failure) throws SQLException {
+    if (!Database.isLockWait(failure)) {
+      throw failure;
+    }
+    server.execute("ROLLBACK");
+    eviction.blocked();
   }
 }

@@ -14,7 +14,7 @@ import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReplay;
 import tidemark.node.io.definitions.ReservedWords;
-import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.definitions.DefinitionStore;
 import tidemark.node.io.replica.follow.WantedObject.Key;
 
 /**
@@ -29,9 +29,10 @@ final class WantedObjects {
   private final Map<Integer, List<Key>> keysByOwner = new HashMap<>();
   private final Map<Key, WantedObject> objects = new HashMap<>();
   private final Set<Key> unsent = new HashSet<>();
+  private Set<Key> sent = Set.of();
   private Lsn lsn = Lsn.ZERO;
 
-  WantedObjects(StoredDefinitions stored, ReservedWords reserved, Lsn at) throws SQLException {
+  WantedObjects(DefinitionStore stored, ReservedWords reserved, Lsn at) throws SQLException {
     replay = stored.readingFor(at).map(DefinitionReplay::new);
     wordsToQuote = replay.map(it -> it.wordsToQuote(reserved)).orElse(Set.of());
     advance(stored, at);
@@ -42,7 +43,11 @@ final class WantedObjects {
     return replay.map(DefinitionReplay::readAt).orElse(Lsn.ZERO);
   }
 
-  void advance(StoredDefinitions stored, Lsn to) throws SQLException {
+  Lsn lsn() {
+    return lsn;
+  }
+
+  void advance(DefinitionStore stored, Lsn to) throws SQLException {
     if (replay.isEmpty()) {
       return;
     }
@@ -85,7 +90,8 @@ final class WantedObjects {
 
   /** {@link #committed} has to follow. */
   void send(Session server) throws SQLException {
-    for (List<Key> some : Iterables.partition(unsent, OBJECTS_PER_STATEMENT)) {
+    sent = Set.copyOf(unsent);
+    for (List<Key> some : Iterables.partition(sent, OBJECTS_PER_STATEMENT)) {
       server.call(
           "SELECT tidemark_data.want(?::jsonb, ?::jsonb)",
           Json.write(some.stream().map(objects::get).filter(Objects::nonNull).toList()),
@@ -98,6 +104,7 @@ final class WantedObjects {
   }
 
   void committed() {
-    unsent.clear();
+    unsent.removeAll(sent);
+    sent = Set.of();
   }
 }

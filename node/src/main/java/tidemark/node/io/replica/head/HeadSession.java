@@ -1,5 +1,9 @@
 package tidemark.node.io.replica.head;
 
+import tidemark.node.io.replica.follow.FollowingHead;
+
+import tidemark.node.io.replica.follow.DefinitionFollower;
+
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -106,7 +110,12 @@ public final class HeadSession {
   private OptionalInt readerLimit = OptionalInt.empty();
 
   /** The fencing token by which the head knows this gate, once it has begun or resumed a lease. */
-  private long gateToken;
+  private volatile long gateToken;
+
+  private final DefinitionFollower definitions;
+
+  /** Names the catalog whose views, routines and grants the head has; see {@link #markOf}. */
+  private String followed;
 
   /** Connects, and installs the head if its database is empty. */
   public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
@@ -145,6 +154,11 @@ public final class HeadSession {
     session.execute("SELECT tidemark_data.set_isolation_level()");
     session.execute(HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
     session.execute("SELECT tidemark.copy_coercions(), tidemark_data.arm_dump_guard()");
+    definitions =
+        new DefinitionFollower(
+            new FollowingHead(scope, layout.site(), layout.queues(), () -> gateToken),
+            new ReaderEviction(new Database("head", uri), layout.evictAfter()));
+    followed = DefinitionFollower.markOf(session);
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
     // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
     // with that, since its epoch would equal their fence again.
@@ -333,6 +347,9 @@ public final class HeadSession {
       // The tables of the later steps are published already.
       stillLags =
           lags && now == Progress.SOME_TABLES && migrator.lagBehind(current.source()).isPresent();
+      if (publishing.isPresent()) {
+        definitions.follow(session, publishing.get().lsn());
+      }
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw Database.isUnavailable(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
@@ -346,10 +363,7 @@ public final class HeadSession {
       return;
     }
     session.withNetworkTimeout(networkTimeout);
-    if (publishing.isPresent()) {
-      publish(publishing.get());
-    }
-    session.execute("COMMIT");
+    commit(catalogNumber, publishing);
     published = Optional.of(current);
     placeholdersOutdated = false;
     if (now == Progress.ALL) {
@@ -374,9 +388,13 @@ public final class HeadSession {
     session
         .withNetworkTimeout(NETWORK_TIMEOUT)
         .execute("BEGIN; " + ReaderEviction.SHORT_LOCK_TIMEOUT);
-    Optional<Set<Integer>> differing = Optional.empty();
+    Optional<Set<Integer>> differing;
+    Optional<TimedLsn> publishing = next.filter(it -> !layout.site().waitsForClosedTables());
     try {
       differing = new HeadMigrator(session, layout).lagBehind(shown.source());
+      if (differing.isPresent() && publishing.isPresent()) {
+        definitions.follow(session, publishing.get().lsn());
+      }
       if (differing.isEmpty() && problemLog.isDue(TOO_MANY)) {
         LOG.warn("{}; {}", CANNOT_EVICT, TOO_MANY);
       }
@@ -384,6 +402,7 @@ public final class HeadSession {
       if (!Database.isLockWait(e)) {
         throw e;
       }
+      differing = Optional.empty();
     }
     session.withNetworkTimeout(networkTimeout);
     if (differing.isEmpty()) {
@@ -391,10 +410,7 @@ public final class HeadSession {
       return false;
     }
     mismatched = differing.get();
-    if (next.isPresent() && !layout.site().waitsForClosedTables()) {
-      publish(next.get());
-    }
-    session.execute("COMMIT");
+    commit(target, publishing);
     lags = true;
     placeholdersOutdated = false;
     reached.clear();
@@ -550,6 +566,44 @@ public final class HeadSession {
 
   /** The catalog in force at {@code next} must be the one that was last followed in full. */
   public TimedLsn publish(TimedLsn next) throws SQLException {
+    String mark = reached.containsKey(Progress.ALL) ? markOf(reached.get(Progress.ALL)) : followed;
+    if (mark.equals(followed)) {
+      return publishRows(next);
+    }
+    TimedLsn consistent =
+        definitions
+            .publish(session.withNetworkTimeout(NETWORK_TIMEOUT), () -> Optional.of(setLsn(next)))
+            .orElseThrow(HeadSession::takenOver);
+    DefinitionFollower.mark(session.withNetworkTimeout(networkTimeout), mark);
+    followed = mark;
+    return consistent;
+  }
+
+  /** Ends a schema change's transaction, which has made the definitions of the LSN, if any. */
+  private void commit(CatalogVersions.Entry catalog, Optional<TimedLsn> publishing)
+      throws SQLException {
+    if (publishing.isPresent()) {
+      publishRows(publishing.get());
+      followed = markOf(catalog.since());
+      DefinitionFollower.mark(session, followed);
+    }
+    session.execute("COMMIT");
+    publishing.ifPresent(lsn -> definitions.committed());
+  }
+
+  private String markOf(Lsn catalogSince) {
+    return layout.queues() + " " + catalogSince;
+  }
+
+  public DefinitionFollower definitions() {
+    return definitions;
+  }
+
+  private static SQLException takenOver() {
+    return new SQLException("another gate has taken this head over", "40001");
+  }
+
+  private TimedLsn publishRows(TimedLsn next) throws SQLException {
     if (!mayHoldNames) {
       return setLsn(next);
     }
@@ -608,6 +662,6 @@ public final class HeadSession {
   private TimedLsn update(String statement, Object... parameters) throws SQLException {
     return session
         .first(statement + " RETURNING lsn, micros", Session::timedLsn, parameters)
-        .orElseThrow(() -> new SQLException("another gate has taken this head over", "40001"));
+        .orElseThrow(HeadSession::takenOver);
   }
 }

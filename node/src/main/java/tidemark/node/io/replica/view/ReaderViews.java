@@ -444,7 +444,7 @@ public final class ReaderViews {
     // A head sends row locks on to its shards, which refuse them.
     return shardGuard.isEmpty()
         ? create + "; SELECT tidemark_data.forbid_row_locks(" + name + ")" + note(id, view, since)
-        : create;
+        : create + note(id, view, since);
   }
 
   /** Has the view get the source's grants and policies; see {@code row-filter.sql}. */
@@ -484,14 +484,14 @@ public final class ReaderViews {
 
   /** The same for a table's own rows on a head, whatever becomes of the tables that inherit it. */
   public String portionReadable(int id, Lsn since, String shardGuard) {
-    return readableFrom(id, diff.after().closed().containsKey(id) ? Lsn.MAX : since, shardGuard);
+    return exempt(id, after.get(id)) + readableFrom(id, diff.after().closed().containsKey(id) ? Lsn.MAX : since, shardGuard);
   }
 
   private String readableFrom(int id, Lsn floor, String shardGuard) {
     View view = after.get(id);
     String arguments =
         "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
-    String readable = shardGuard.isEmpty() ? unquarantined(id, view) : exempt(id, view);
+    String readable = shardGuard.isEmpty() ? unquarantined(id, view) : "";
     if (!floor.equals(Lsn.ZERO)) {
       readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
       readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";

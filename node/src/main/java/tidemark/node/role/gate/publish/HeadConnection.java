@@ -1,5 +1,11 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.base.postgres.Database;
+
+import tidemark.node.base.postgres.Session;
+
+import tidemark.node.io.replica.Replica;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -149,6 +155,7 @@ public final class HeadConnection {
         controller.post(new HeadEvent.Done(name));
       } else if (action instanceof HeadAction.StartProbes) {
         startProbes(scope, head, token);
+        watchDefinitions(scope, head, session);
         controller.post(new HeadEvent.Done(name));
       } else {
         controller.post(run(action, session));
@@ -258,6 +265,16 @@ public final class HeadConnection {
         .get(term.config().sites().indexOf(site))
         .heads()
         .changeHeldNanos();
+  }
+
+  private void watchDefinitions(Scope scope, DatabaseUri head, HeadSession session) {
+    scope.spawnQuietlyWithRetry(
+        "following definitions on the head of " + name,
+        inner -> {
+          Session own = new Database("head", head).open(inner, "follow");
+          own.withNetworkTimeout(Replica.NETWORK_TIMEOUT);
+          session.definitions().watch(own, "the head of " + name, term.notCarried());
+        });
   }
 
   private void startProbes(Scope scope, DatabaseUri head, long token) {

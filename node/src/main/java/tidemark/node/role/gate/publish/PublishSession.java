@@ -1,5 +1,7 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.io.replica.follow.SingleServer;
+
 import tidemark.node.io.replica.follow.DefinitionFollower;
 
 import java.sql.ResultSet;
@@ -69,7 +71,7 @@ public final class PublishSession {
   private final int[] channels;
   private final Site site;
   private final long copiesOfShard;
-  private Optional<DefinitionFollower> definitions = Optional.empty();
+  private Optional<SingleServer> definitions = Optional.empty();
   private int gateTerm;
   private boolean needsPermission;
   private long catalogNumber = -1;
@@ -189,13 +191,13 @@ public final class PublishSession {
   /** For a single server: the source's definitions change with each LSN that readers get. */
   DefinitionFollower followDefinitions(ReaderEviction eviction) throws SQLException {
     definitions =
-        Optional.of(DefinitionFollower.ofSingleServer(session, eviction, queues, gateTerm));
-    return definitions.get();
+        Optional.of(new SingleServer(session, eviction, queues, gateTerm));
+    return definitions.get().follower();
   }
 
   private <T> Optional<T> withDefinitions(DefinitionFollower.Publication<T> statement)
       throws SQLException {
-    return definitions.isPresent() ? definitions.get().publish(session, statement) : statement.run();
+    return definitions.isPresent() ? definitions.get().publish(statement) : statement.run();
   }
 
   /** Returns the LSN that readers now see. */
@@ -294,7 +296,7 @@ public final class PublishSession {
    */
   public void markCurrent() throws SQLException {
     if (definitions.isPresent()) {
-      definitions.get().followFilling(session);
+      definitions.get().followFilling();
     }
     String statement =
         "WITH old AS (DELETE FROM %1$s WHERE NOT (%4$s)) INSERT INTO %1$s SELECT pg_postmaster_start_time()%3$s WHERE ? OR %2$s RETURNING true"

@@ -134,6 +134,7 @@ BEGIN
     SELECT FROM tidemark.serving
     WHERE tidemark.holds_here(since, made_in)
       AND (until > moment OR renewed AND until > '-Infinity' AND lease = pg_sequence_last_value('tidemark.lease'))) THEN
+    PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;
     RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.refuse_newer_plan() END;
   END IF;
   IF EXISTS (

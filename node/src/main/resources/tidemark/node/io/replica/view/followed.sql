@@ -21,8 +21,8 @@ CREATE INDEX ON tidemark_data.followed (object) WHERE problem IS NOT NULL;
 -- What has been replaced, and is dropped once no reader uses it.
 CREATE TABLE tidemark_data.spent (relation regclass, routine regprocedure, type regtype);
 
--- One row: the filling of this server for which all objects have been followed at least once.
-CREATE TABLE tidemark_data.followed_filling AS SELECT ''::text AS filling;
+-- One row: what the objects were last followed for before readers were let in: a copy's filling, or a head's catalog.
+CREATE TABLE tidemark_data.following AS SELECT ''::text AS mark;
 
 CREATE VIEW tidemark.not_carried AS
 SELECT CASE kind WHEN 'TABLE' THEN 'access to table' WHEN 'SCHEMA' THEN 'access to schema' ELSE lower(kind) END AS kind,
@@ -597,7 +597,8 @@ END $$;
 
 -- Makes all that is due at the LSN. Returns false if it has to go on in another transaction, after locking so many
 -- views. Definitions name each other in any order, so it goes over them for as long as one more succeeds.
-CREATE FUNCTION tidemark_data.follow(lsn int8, most int) RETURNS bool LANGUAGE plpgsql SET check_function_bodies = off AS $$
+CREATE FUNCTION tidemark_data.follow(lsn int8, most int) RETURNS bool LANGUAGE plpgsql
+  SET check_function_bodies = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
   due record;
   f tidemark_data.followed;

@@ -18,11 +18,10 @@ BEGIN
   ), gone AS (
     DELETE FROM tidemark.source_roles WHERE name NOT IN (SELECT name FROM given) RETURNING 1
   ), stored AS (
-    INSERT INTO tidemark.source_roles AS known SELECT *, tidemark_data.stand_in_for(name) FROM given
+    INSERT INTO tidemark.source_roles SELECT *, tidemark_data.stand_in_for(name)
+    FROM (TABLE given EXCEPT SELECT name, superuser, bypasses_row_security, member_of FROM tidemark.source_roles) changed
     ON CONFLICT (name) DO UPDATE
     SET (superuser, bypasses_row_security, member_of) = (excluded.superuser, excluded.bypasses_row_security, excluded.member_of)
-    WHERE (known.superuser, known.bypasses_row_security, known.member_of)
-      <> (excluded.superuser, excluded.bypasses_row_security, excluded.member_of)
     RETURNING 1)
   SELECT EXISTS (TABLE gone UNION ALL TABLE stored) INTO has_changed;
   IF has_changed AND EXISTS (SELECT FROM tidemark_data.followed WHERE limits IS NOT NULL) THEN

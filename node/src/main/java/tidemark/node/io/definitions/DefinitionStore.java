@@ -1,0 +1,17 @@
+package tidemark.node.io.definitions;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+
+/** Where the readings and reports are found from which the definitions at an LSN follow. */
+public interface DefinitionStore {
+  /** The last reading at or below the LSN. After a sync there is only one, a little above it. */
+  Optional<DefinitionReading> readingFor(Lsn lsn) throws SQLException;
+
+  /** Zero if there is none. */
+  Lsn lsnOfReadingFor(Lsn lsn) throws SQLException;
+
+  /** Gives the replay the reports of the commits above one LSN, and up to another. */
+  void replay(DefinitionReplay replay, Lsn above, Lsn upTo) throws SQLException;
+}
