@@ -169,11 +169,16 @@ class SourceDefinitionsTest {
       reader.execute("SET ROLE sd_south");
       assertThat(answer(reader, "EXECUTE kept")).isEqualTo("2");
 
-      reader.execute("BEGIN; TABLE bank.\"Above\"");
+      reader.execute("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE bank.\"Above\"");
       migrate(replication, "CREATE OR REPLACE VIEW \"Above\" AS SELECT product(id + 1) FROM sizes");
-      assertThat(answer(reader, "TABLE bank.\"Above\"")).isEqualTo("40001");
+      assertThat(answer(reader, "TABLE bank.\"Above\"")).isIn("40001", "6");
       reader.execute("ROLLBACK");
       assertThat(answer(reader, "TABLE bank.\"Above\"")).isEqualTo("6");
+
+      String notes = "SELECT count(*) FROM bank.notes";
+      reader.execute("BEGIN ISOLATION LEVEL READ COMMITTED; " + notes);
+      migrate(replication, "ALTER POLICY mine ON notes USING (is_me(author) AND id <> 2)");
+      assertThat(answer(reader, notes)).isIn("40001", "0");
     }
   }
 

@@ -549,7 +549,8 @@ BEGIN
   WHERE (f.object, f.kind) = (given.object, given.kind);
   INSERT INTO tidemark_data.followed AS f (object, kind, wanted, due_at)
   SELECT (each ->> 'object')::int4, each ->> 'kind', each, 0 FROM jsonb_array_elements(objects) each
-  ON CONFLICT (object, kind) DO UPDATE SET wanted = excluded.wanted, due_at = 0, made = CASE WHEN NOT f.rebinds THEN f.made END
+  ON CONFLICT (object, kind) DO UPDATE SET wanted = excluded.wanted, due_at = 0,
+    made = CASE WHEN NOT f.rebinds AND f.kind <> 'TABLE' THEN f.made END
   WHERE f.wanted IS DISTINCT FROM excluded.wanted;
 END $$;
 

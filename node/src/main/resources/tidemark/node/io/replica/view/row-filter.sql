@@ -52,11 +52,19 @@ BEGIN
   RETURN tidemark.standing(rule, coalesce(rule ->> 'viewer', current_user));
 END $$;
 
+-- When each table's grants or policies last changed. A session need not notice that before its transaction ends.
+CREATE VIEW tidemark.filter_versions AS
+SELECT object AS relation, (limits -> 'version')::numeric AS version FROM tidemark_data.followed WHERE kind || '' = 'TABLE';
+
 CREATE FUNCTION tidemark.require_standing(rule jsonb, planned bool[]) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF tidemark.standing(rule, coalesce(rule ->> 'viewer', current_user)) <> planned THEN
     RAISE 'this statement was planned for other privileges on table %', rule ->> 'table'
       USING ERRCODE = '40001', HINT = 'Run DISCARD PLANS, and try again.';
+  ELSIF (SELECT version FROM tidemark.filter_versions WHERE relation = (rule -> 'id')::int4) > (rule -> 'version')::numeric
+    AND NOT tidemark.is_exempt(rule -> 'limits', coalesce(rule ->> 'viewer', current_user)) THEN
+    RAISE 'the grants or policies of table % have just been changed', rule ->> 'table'
+      USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
   END IF;
   RETURN true;
 END $$;
@@ -211,6 +219,9 @@ DECLARE
 BEGIN
   PERFORM tidemark_data.change_grants(f.kind, id, f.granted, grants);
   IF f.routine IS NOT NULL THEN
+    IF f.made IS NULL THEN
+      f.limits := f.limits || jsonb_build_object('id', f.object, 'version', extract(epoch FROM now()));
+    END IF;
     failure := tidemark_data.set_filter(f.routine, f.limits, tidemark_data.in_agreement(f), NULL);
   END IF;
   digest := md5(concat(f.wanted, failure IS NULL));
@@ -223,7 +234,7 @@ BEGIN
       SELECT dependent.object FROM tidemark_data.followed_users_of('VIEW', id) dependent WHERE f.routine IS NOT NULL));
   END IF;
   UPDATE tidemark_data.followed
-  SET made = digest, granted = grants, rebinds = false,
+  SET made = digest, granted = grants, limits = f.limits, rebinds = false,
     problem = CASE WHEN id IS NOT NULL THEN coalesce(nullif(wanted ->> 'obstacle', ''), failure) END,
     due_at = CASE
       WHEN failure IS NOT NULL AND NOT is_last_try THEN 0
