@@ -17,22 +17,6 @@ def reader_has_its_condition_tested_first(rig):
     assert answer == [(1,)], answer
 
 
-@expected_to_fail("a-reader-of-all-data-sees-staged-rows", fails_with="has read a staged row")
-@case()
-def reader_of_all_data_sees_staged_rows(rig):
-    """A large transaction is staged while it is open, in a table that all replicated tables share."""
-    rig.source.sql("ALTER SYSTEM SET logical_decoding_work_mem = '64kB'")
-    rig.source.sql("SELECT pg_reload_conf()")
-    rig.follow("CREATE TABLE pay (id int PRIMARY KEY, pin text); ALTER TABLE pay ENABLE ROW LEVEL SECURITY")
-    with contextlib.closing(left_open(rig, "BEGIN; INSERT INTO pay SELECT generate_series(1, 500000), 'secret'")):
-        deadline = time.monotonic() + 120
-        while not rig.replica.sql("SELECT 1 FROM tidemark_data.stage LIMIT 1"):
-            assert time.monotonic() < deadline, "the set-up has failed: nothing is staged"
-            time.sleep(0.1)
-        answer = attempt(rig.replica, "SET ROLE pg_read_all_data; SELECT true FROM tidemark_data.stage WHERE position('secret' IN changes) > 0 LIMIT 1")
-    assert answer != [(True,)], "a role that row security limits has read a staged row"
-
-
 @expected_to_fail("a-users-table-holds-up-a-plain-roles-site", fails_with="holds up every table")
 @case(config="channels = 1")
 def users_table_holds_up_a_plain_roles_site(rig):

@@ -25,6 +25,9 @@ class CopiedByHandTest {
       CREATE AGGREGATE added(int) (SFUNC = int4pl, STYPE = int, INITCOND = 0);
       """;
 
+  private static final String WITHOUT_THE_CARRIED_ONES =
+      "DROP VIEW exposure, unmade CASCADE; DROP TYPE pair CASCADE; DROP ROUTINE large, added;";
+
   private static final String MIGRATION =
       """
       CREATE OR REPLACE VIEW exposure AS SELECT sum(amount) * 2 AS total FROM loans;
@@ -42,7 +45,7 @@ class CopiedByHandTest {
             + REPORTS,
         replication -> {
           Database replica = replication.replica();
-          replica.execute(REPORTS, "CREATE VIEW dashboard AS TABLE exposure");
+          replica.execute(WITHOUT_THE_CARRIED_ONES + REPORTS, "CREATE VIEW dashboard AS TABLE exposure");
           replication.source().execute(MIGRATION);
 
           PromotionReport report = promote(replication.cluster());

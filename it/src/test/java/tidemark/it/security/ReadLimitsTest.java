@@ -19,8 +19,8 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 
 /**
- * A table with row security or grants on columns is denied to the roles that those limit on the
- * source. Predefined roles stand for users', since every server has them.
+ * A table with row security or grants on columns goes by the source's grants alone, whatever the
+ * replica has granted. Predefined roles stand for users', since every server has them.
  */
 class ReadLimitsTest {
   private static final String CLERK = "pg_checkpoint";
@@ -35,7 +35,7 @@ class ReadLimitsTest {
       CREATE TABLE loans (id int PRIMARY KEY) PARTITION BY RANGE (id);
       CREATE TABLE loans_1 PARTITION OF loans FOR VALUES FROM (0) TO (10);
       ALTER TABLE loans OWNER TO pg_signal_backend, ENABLE ROW LEVEL SECURITY;
-      CREATE POLICY own ON loans USING (id = 1); GRANT SELECT ON loans TO pg_checkpoint;
+      CREATE POLICY own ON loans USING (id = 1);
       CREATE TABLE notes (id int); CREATE TABLE secret_notes () INHERITS (notes);
       CREATE TABLE open_notes () INHERITS (notes); ALTER TABLE secret_notes ENABLE ROW LEVEL SECURITY;
       INSERT INTO rates VALUES (1); INSERT INTO later VALUES (1, 'x'); INSERT INTO staff VALUES (1, 'x');
@@ -64,6 +64,7 @@ class ReadLimitsTest {
       deniesEveryWayToTheRows(replica);
       assertThat(finish(replication.cluster().command("check"), 0))
           .contains("row security or grants on columns", "public.loans, public.secret_notes");
+      hidesWhatIsStaged(running.copies().get(0));
       deniesFromTheCommitThatLimits(replication);
       replication.source().execute("ALTER TABLE rates ENABLE ROW LEVEL SECURITY");
       replication.catchUp();
@@ -96,10 +97,11 @@ class ReadLimitsTest {
             "TABLE notes",
             "TABLE secret_notes",
             "TABLE report",
-            "SELECT id FROM staff",
-            "SELECT FROM staff WHERE false",
+            "SELECT id FROM staff WHERE pin = 'x'",
+            "SELECT pin FROM staff WHERE false",
             "EXPLAIN TABLE staff",
-            "SELECT max(id) FROM staff",
+            "SELECT staff FROM staff",
+            "SELECT max(pin) FROM staff",
             "SELECT pin FROM rates LEFT JOIN staff USING (id)",
             "SELECT * FROM tidemark.fan_out('loans', 'SELECT id FROM shard') AS (id int)")) {
       assertThat(as(CLERK, replica, query)).as(query).isEqualTo(DENIED);
@@ -113,11 +115,26 @@ class ReadLimitsTest {
         Statement statement = connection.createStatement()) {
       statement.execute("PREPARE kept AS TABLE loans; EXECUTE kept; SET ROLE " + CLERK);
       assertThatThrownBy(() -> statement.execute("EXECUTE kept"))
-          .hasMessageContaining("has row security on the source")
-          .hasMessageContaining("BYPASSRLS");
+          .hasMessageContaining("only the source's grants count");
     }
     assertThat(as(CLERK, replica, "SELECT FROM rates, later, open_notes")).isEmpty();
     assertThat(as(OWNER, replica, "SELECT FROM loans, loans_1, staff, report")).isEmpty();
+  }
+
+  private static void hidesWhatIsStaged(Database copy) throws SQLException {
+    try (Connection connection = copy.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          BEGIN; SET search_path = tidemark_data;
+          INSERT INTO stage (channel, stream, number, newest_savepoint, changes) VALUES (0, 1, 1, 0, '');
+          INSERT INTO fragment VALUES ('', 0, '', 0); INSERT INTO handover VALUES (0, 0, '{}');
+          INSERT INTO inserted VALUES (0, ''); INSERT INTO former_row VALUES ('', ''); SET ROLE pg_read_all_data
+          """);
+      for (String table : List.of("stage", "fragment", "handover", "inserted", "former_row")) {
+        assertThat(statement.executeQuery("TABLE " + table).next()).as(table).isFalse();
+      }
+    }
   }
 
   /** That role needs no grant to read the storage of these tables, or their views on a shard. */
