@@ -243,7 +243,8 @@ final class CatalogDraft {
         if (holdsRows) {
           below.add(relation.id());
         }
-        ParentTable parent = ParentTable.of(relation, List.copyOf(below));
+        ParentTable parent =
+            ParentTable.of(relation, List.copyOf(below)).withBounds(bounds(relation.id(), below));
         parents.add(
             parent.withExpressions(expressions.getOrDefault(parent.id(), parent.expressions())));
       }
@@ -273,6 +274,33 @@ final class CatalogDraft {
             before.selective(),
             limits.finish(tracked)),
         emptied);
+  }
+
+  private Map<Integer, List<ParentTable.Bound>> bounds(int parent, Set<Integer> members) {
+    Map<Integer, List<ParentTable.Bound>> bounds = new TreeMap<>();
+    for (int member : members) {
+      for (int id = member; id != parent && isKnownPartition(id); ) {
+        String bound = tracked.get(id).partitioning().bound();
+        id = tracked.get(id).parents().get(0);
+        relations
+            .get(id)
+            .column(tracked.get(id).partitioning().keyColumn())
+            .ifPresent(
+                key ->
+                    bounds
+                        .computeIfAbsent(member, unused -> new ArrayList<>())
+                        .add(new ParentTable.Bound(key.name(), bound)));
+      }
+    }
+    return bounds;
+  }
+
+  private boolean isKnownPartition(int id) {
+    TrackedRelation relation = tracked.get(id);
+    return relation.partitioning() != null
+        && relation.parents().size() == 1
+        && tracked.containsKey(relation.parents().get(0))
+        && tracked.get(relation.parents().get(0)).partitioning() != null;
   }
 
   /**

@@ -337,7 +337,8 @@ final class CatalogUpdater {
     draft.relations.put(state.id(), table);
     draft.tracked.put(
         state.id(),
-        new TrackedRelation(state.schemaId(), state.parents(), state.storage(), changedBy));
+        new TrackedRelation(
+            state.schemaId(), state.parents(), state.storage(), changedBy, state.partitioning()));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
       draft.expressions.put(state.id(), state.virtualExpressions());

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.schema.Partitioning;
 import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.Table;
@@ -21,6 +22,7 @@ import tidemark.core.schema.Table;
  * @param indexes the indexes other than the key's, as in {@link Table#indexes}, but with {@code
  *     UNIQUE} or {@code UNIQUE DEFERRABLE} before those that are
  * @param limits its own; null in an outline, and in a report of format 5
+ * @param partitioning null likewise, and if it has none
  */
 public record RelationState(
     int id,
@@ -34,7 +36,8 @@ public record RelationState(
     List<KeyColumnState> key,
     List<String> indexes,
     long writes,
-    List<ReadLimit> limits) {
+    List<ReadLimit> limits,
+    Partitioning partitioning) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
@@ -175,12 +178,13 @@ public record RelationState(
         null,
         null,
         0,
+        null,
         null);
   }
 
   static RelationState invisible(int id) {
     return new RelationState(
-        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null);
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null, null);
   }
 
   boolean has(Flag flag) {

@@ -381,7 +381,9 @@ public sealed interface SchemaChange extends SourceMessage {
         List<Long> changedBy =
             Stream.concat(known.changedBy().stream(), Stream.of(transaction)).distinct().toList();
         draft.tracked.put(
-            table, new TrackedRelation(known.schemaId(), known.parents(), storage, changedBy));
+            table,
+            new TrackedRelation(
+                known.schemaId(), known.parents(), storage, changedBy, known.partitioning()));
       } else {
         draft.requireResync(table, ClosureReason.Cause.UNPUBLISHED);
       }

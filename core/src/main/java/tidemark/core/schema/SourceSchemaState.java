@@ -51,12 +51,23 @@ public record SourceSchemaState(
    *
    * @param parents the relations directly above it
    * @param changedBy a description counts only if its snapshot saw all of these transactions
+   * @param partitioning null if it has none, or that is not known
    */
   public record TrackedRelation(
-      int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy) {
+      int schemaId,
+      List<Integer> parents,
+      Storage storage,
+      List<Long> changedBy,
+      Partitioning partitioning) {
+    /** One whose partitioning is not known. */
+    public TrackedRelation(
+        int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy) {
+      this(schemaId, parents, storage, changedBy, null);
+    }
+
     public TrackedRelation alsoChangedBy(long transaction) {
       List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
-      return new TrackedRelation(schemaId, parents, storage, all);
+      return new TrackedRelation(schemaId, parents, storage, all, partitioning);
     }
   }
 

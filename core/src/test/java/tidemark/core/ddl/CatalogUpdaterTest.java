@@ -663,7 +663,8 @@ class CatalogUpdaterTest {
           key,
           List.of(),
           0,
-          List.of());
+          List.of(),
+          null);
     }
 
     private static ColumnState column(int number, String name, int type) {

@@ -137,6 +137,7 @@ final class SourceSchema implements SourceMessage.Codec {
         List.of(new RelationState.KeyColumnState(1, "pg_catalog", "")),
         List.of(),
         0,
-        List.of());
+        List.of(),
+        null);
   }
 }

@@ -45,7 +45,8 @@ class CopiedByHandTest {
             + REPORTS,
         replication -> {
           Database replica = replication.replica();
-          replica.execute(WITHOUT_THE_CARRIED_ONES + REPORTS, "CREATE VIEW dashboard AS TABLE exposure");
+          replica.execute(
+              WITHOUT_THE_CARRIED_ONES + REPORTS, "CREATE VIEW dashboard AS TABLE exposure");
           replication.source().execute(MIGRATION);
 
           PromotionReport report = promote(replication.cluster());

@@ -3,9 +3,9 @@ package tidemark.it.reading;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.reading.PartitionsTest.answer;
 
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -18,7 +18,10 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 
-/** The source's views, routines, grants and policies give each role on the replica what they give it there. */
+/**
+ * The source's views, routines, grants and policies give each role on the replica what they give it
+ * there.
+ */
 class SourceDefinitionsTest {
   private static final List<String> ROLES = List.of("sd_app", "sd_north", "sd_south", "sd_other");
 
@@ -119,7 +122,8 @@ class SourceDefinitionsTest {
         // Its servers are new, so here the roles come after their grants.
         replica.execute(MAKE_ROLES);
         running.copies().forEach(copy -> copy.execute(MAKE_ROLES));
-        replication.awaitRows(replica, "SELECT has_schema_privilege('sd_north', 'bank', 'USAGE')", "t");
+        replication.awaitRows(
+            replica, "SELECT has_schema_privilege('sd_north', 'bank', 'USAGE')", "t");
       }
       assertThat(answers(replica)).containsExactlyElementsOf(answers(source));
       assertThat(replica.value("SELECT bank.is_super()")).isEqualTo("f");
@@ -157,7 +161,8 @@ class SourceDefinitionsTest {
         .containsExactly("bank.places");
     eventually(
         () ->
-            assertThat(replication.cluster().status().path("warnings").toString()).contains("view bank.places"));
+            assertThat(replication.cluster().status().path("warnings").toString())
+                .contains("view bank.places"));
     assertThat(finish(replication.cluster().command("check"), 0)).contains("view bank.places");
   }
 
@@ -183,7 +188,8 @@ class SourceDefinitionsTest {
   }
 
   private static void takesOverOnlyATrueCopy(Replication replication) {
-    String views = "CREATE OR REPLACE VIEW bank.copied AS SELECT %d; CREATE OR REPLACE VIEW bank.own AS SELECT %d";
+    String views =
+        "CREATE OR REPLACE VIEW bank.copied AS SELECT %d; CREATE OR REPLACE VIEW bank.own AS SELECT %d";
     replication.replica().execute(views.formatted(1, 0));
     migrate(replication, views.formatted(1, 1));
     migrate(replication, views.formatted(2, 2));
@@ -216,15 +222,5 @@ class SourceDefinitionsTest {
       }
     }
     return answers;
-  }
-
-  /** Its one value, or its SQLSTATE. */
-  private static String answer(Statement statement, String query) {
-    try (ResultSet row = statement.executeQuery(query)) {
-      row.next();
-      return row.getString(1);
-    } catch (SQLException e) {
-      return e.getSQLState();
-    }
   }
 }

@@ -1,7 +1,5 @@
 package tidemark.node.bootstrap.load;
 
-import tidemark.node.io.replica.view.FreedNames;
-
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +14,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
+import tidemark.node.io.replica.view.FreedNames;
 
 /**
  * Creates the source's types on a copy that is filled from scratch. Existing types that still match
@@ -88,7 +87,8 @@ final class TypeBuilder {
       RetiredObjects.addLabels(kept.get(type.id()).labels(), type, steps);
       return steps.forward();
     }
-    return (type.own() ? FreedNames.yieldingTo(type) + noteUncatalogued(type) : "") + type.statement();
+    return (type.own() ? FreedNames.yieldingTo(type) + noteUncatalogued(type) : "")
+        + type.statement();
   }
 
   static String noteUncatalogued(UserType type) {

@@ -1,7 +1,5 @@
 package tidemark.node.bootstrap.setup;
 
-import tidemark.node.io.replica.follow.NotCarried;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -34,6 +32,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.StoredLayout;
+import tidemark.node.io.replica.follow.NotCarried;
 import tidemark.node.io.sequence.SequenceAdvice;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;

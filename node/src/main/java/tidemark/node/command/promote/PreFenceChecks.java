@@ -21,9 +21,9 @@ import tidemark.node.command.promote.contents.SourceContents;
 import tidemark.node.command.promote.convert.ConversionCheck;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
-import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.sequence.SequenceReader;
 

@@ -1,7 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.node.io.replica.follow.CarriedObjects;
-
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,10 +17,11 @@ import tidemark.node.command.promote.convert.ConversionPlanner;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
-import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.command.promote.convert.SourceNames;
 import tidemark.node.command.promote.sequence.SequencePlanner;
+import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.follow.CarriedObjects;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.view.DemotedRole;
 import tidemark.node.io.replica.view.ReaderSchema;

@@ -1,7 +1,5 @@
 package tidemark.node.io.definitions;
 
-import java.util.regex.Pattern;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
@@ -11,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;

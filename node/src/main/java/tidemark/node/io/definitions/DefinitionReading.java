@@ -15,7 +15,12 @@ import tidemark.core.log.Lsn;
  * @param roles the latest {@link SourceRoles}
  */
 public record DefinitionReading(
-    Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, TransactionSnapshot snapshot, String roles) {
+    Lsn lsn,
+    Lsn unchangedUntil,
+    long seenMicros,
+    String body,
+    TransactionSnapshot snapshot,
+    String roles) {
   /** One without the roles. */
   public DefinitionReading(
       Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, TransactionSnapshot snapshot) {

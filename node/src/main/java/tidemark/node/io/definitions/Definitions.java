@@ -28,7 +28,8 @@ public record Definitions(List<Item> items) {
    * @param target in that case, what follows {@code ALTER} to name the object
    * @param owningRole the object's owner
    */
-  public record Author(int owner, String role, String name, boolean owns, String target, String owningRole)
+  public record Author(
+      int owner, String role, String name, boolean owns, String target, String owningRole)
       implements Item {}
 
   /** What the source's server brings to the meaning of its definitions. */

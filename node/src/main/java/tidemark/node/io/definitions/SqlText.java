@@ -1,18 +1,15 @@
 package tidemark.node.io.definitions;
 
-import java.util.stream.Stream;
-
-import java.util.stream.IntStream;
-
-import java.util.Arrays;
-
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the names in SQL as PostgreSQL prints it, with only {@code pg_catalog} on the path. */
 public final class SqlText {

@@ -62,7 +62,7 @@ public final class StoredDefinitions implements DefinitionStore {
             reading.seenMicros(),
             Sql.literal(reading.body()),
             Sql.literal(Json.write(reading.snapshot())),
- SourceRoles.storing(reading.roles()));
+            SourceRoles.storing(reading.roles()));
   }
 
   /** Sends the body only if the copy lacks it. Changes nothing once these queues are fenced off. */

@@ -120,7 +120,14 @@ public final class GateRole {
           new ControllerDriver(scope, ClusterSpecs.of(config, setup), leadership);
       LeaderTerm term =
           new LeaderTerm(
-              config, setup, zooKeeper, ledgers, leadership, controller, poller::settings, poller.notCarried());
+              config,
+              setup,
+              zooKeeper,
+              ledgers,
+              leadership,
+              controller,
+              poller::settings,
+              poller.notCarried());
       poller.identify(setup.id());
       RebuildProgress rebuilds = new RebuildProgress();
       StatusBuilder statusBuilder =

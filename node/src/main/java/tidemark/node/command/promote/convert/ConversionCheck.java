@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.SqlText;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.definitions.SqlText;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** Finds what would go wrong in one server's conversion, while the promotion can still refuse. */

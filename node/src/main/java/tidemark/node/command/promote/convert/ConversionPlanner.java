@@ -1,9 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.Definitions.Name;
-
-import tidemark.node.io.replica.follow.CarriedObjects;
-
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +14,11 @@ import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 import tidemark.node.io.definitions.Definitions.Constraint;
 import tidemark.node.io.definitions.Definitions.Index;
+import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.replica.follow.CarriedObjects;
 import tidemark.node.io.replica.layout.SafeDrop;
 
 /** Plans the steps that give the promoted database the source's definitions. */
@@ -83,6 +81,7 @@ public final class ConversionPlanner {
         "the end of skipping validation",
         "UPDATE tidemark.promotion SET trusted = false");
     steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
+    steps.add(ConversionPhase.CONVERT, "the setting for JIT", "SELECT tidemark_data.reset_jit()");
     sharedSchemas.protectOwnObjects(steps);
     add(Stage.FOUNDATION);
     add(Stage.FUNCTION);

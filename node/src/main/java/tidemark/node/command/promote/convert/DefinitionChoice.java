@@ -1,7 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.ReservedWords;
-import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -11,7 +9,9 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.KnownDefinitions;
+import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.definitions.StoredDefinitions;
 
 /**

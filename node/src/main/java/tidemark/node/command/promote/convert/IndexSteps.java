@@ -1,7 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.SqlText;
-import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,8 +14,10 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
+import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.Definitions.Index;
 import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.SqlText;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**

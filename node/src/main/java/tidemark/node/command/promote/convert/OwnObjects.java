@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.SqlText;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.definitions.SqlText;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 
 /**

@@ -1,7 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.SqlText;
-import tidemark.node.io.definitions.Definitions;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +22,7 @@ import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.Definitions.Author;
 import tidemark.node.io.definitions.Definitions.Column;
 import tidemark.node.io.definitions.Definitions.Item;
@@ -33,6 +32,7 @@ import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Sequence;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.definitions.SqlText;
 
 /**
  * The tables that a promoted database gets: those that were replicated, their parents, and the

@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.SqlText;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.definitions.SqlText;
 
 /** What a view's query may read, through other views, functions and policies. */
 final class QueryReach {

@@ -1,9 +1,9 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import tidemark.node.base.postgres.DatabaseLocale;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.Definitions.Portability;
 import tidemark.node.io.definitions.Definitions.Relation;
 

@@ -1,7 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.SqlText;
-import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,8 +9,10 @@ import java.util.Optional;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
+import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.definitions.SqlText;
 
 /**
  * The source's schemas that also hold objects of the replica's own. A schema's owner can drop and

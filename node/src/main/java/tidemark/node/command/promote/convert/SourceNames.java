@@ -1,9 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.replica.follow.CarriedObjects;
-
-import tidemark.node.io.definitions.SqlText;
-import tidemark.node.io.definitions.Definitions;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +9,8 @@ import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions.Name;
+import tidemark.node.io.definitions.SqlText;
+import tidemark.node.io.replica.follow.CarriedObjects;
 
 /**
  * The names of the source's objects, and who may hold them on the replica.

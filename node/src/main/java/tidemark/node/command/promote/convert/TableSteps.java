@@ -1,7 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.SqlText;
-import tidemark.node.io.definitions.Definitions;
 import com.google.common.collect.Lists;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,8 +14,10 @@ import java.util.stream.Stream;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
+import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.Definitions.Column;
 import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.SqlText;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
 record TableSteps(

@@ -164,6 +164,7 @@ final class StorageMigration {
       ReaderViews views = new ReaderViews(diff);
       FreedColumns.Earlier earlier = views.reclaimFreedNames(session);
       views.freeNames(session);
+      views.noteAttachments(session);
       session.execute(
           String.join(
               ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));

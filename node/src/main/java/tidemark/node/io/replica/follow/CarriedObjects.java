@@ -1,14 +1,11 @@
 package tidemark.node.io.replica.follow;
 
-import tidemark.node.io.definitions.Definitions.Name;
-
-import tidemark.node.base.postgres.Sql;
-
-import tidemark.node.Json;
-
 import java.sql.SQLException;
 import java.util.List;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.replica.ddl.LockBudget;
@@ -43,7 +40,11 @@ public record CarriedObjects(Session server) {
         Sql.load(CarriedObjects.class, "hand-over.sql"),
         row ->
             new Statement(
-                Stage.valueOf(row.getString(1)), row.getInt(2), 0, row.getString(3), row.getString(4)),
+                Stage.valueOf(row.getString(1)),
+                row.getInt(2),
+                0,
+                row.getString(3),
+                row.getString(4)),
         Json.write(names));
   }
 }

@@ -3,15 +3,12 @@ package tidemark.node.io.replica.follow;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.ReservedWords;
-import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 

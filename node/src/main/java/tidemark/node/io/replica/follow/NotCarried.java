@@ -1,12 +1,10 @@
 package tidemark.node.io.replica.follow;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-
-import java.util.Map;
-
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import tidemark.core.Problem;
 import tidemark.node.base.postgres.Session;
 

@@ -17,7 +17,9 @@ import tidemark.node.io.replica.follow.WantedObject.Grant;
 import tidemark.node.io.replica.follow.WantedObject.Kind;
 import tidemark.node.io.replica.follow.WantedObject.Policy;
 
-/** Finds what readers need among the statements that {@code definitions.sql} prints for an object. */
+/**
+ * Finds what readers need among the statements that {@code definitions.sql} prints for an object.
+ */
 record ObjectDefinition(Name name, List<Statement> statements) {
   private static final String EVERYONE = "public";
   private static final Pattern GRANT = Pattern.compile("^GRANT (.*) ON .* TO (\\S+)");

@@ -35,7 +35,9 @@ public final class SingleServer implements FollowingServer {
     return outcome.isPresent() ? outcome : follower.publish(publisher, statement);
   }
 
-  /** Comes before readers are let in, who then find all objects of a server that has been filled. */
+  /**
+   * Comes before readers are let in, who then find all objects of a server that has been filled.
+   */
   public void followFilling() throws SQLException {
     String filling = publisher.text("SELECT concat(id, ' ', attempt) FROM tidemark_data.setup");
     if (!filling.equals(DefinitionFollower.markOf(publisher))) {

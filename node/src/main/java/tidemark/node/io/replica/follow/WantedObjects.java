@@ -13,8 +13,8 @@ import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReplay;
-import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.definitions.DefinitionStore;
+import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.replica.follow.WantedObject.Key;
 
 /**
@@ -57,7 +57,8 @@ final class WantedObjects {
     for (int owner : definitions.takeChanged()) {
       List<WantedObject> now =
           ObjectDefinition.wantedOf(
-              definitions.namesAndStatementsOf(owner, wordsToQuote), definitions.isUnprinted(owner));
+              definitions.namesAndStatementsOf(owner, wordsToQuote),
+              definitions.isUnprinted(owner));
       List<Key> keys = now.stream().map(WantedObject::key).toList();
       for (Key key : Objects.requireNonNullElse(keysByOwner.put(owner, keys), List.<Key>of())) {
         if (!keys.contains(key)) {

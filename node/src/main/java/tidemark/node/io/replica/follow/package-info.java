@@ -1,8 +1,8 @@
 /**
  * Gives readers the source's views, routines, grants and policies.
  *
- * <p>{@code WantedObjects} works out, from the definitions that a copy keeps, what the server should
- * have at an LSN. {@code DefinitionFollower} stores the differences in the transaction that
+ * <p>{@code WantedObjects} works out, from the definitions that a copy keeps, what the server
+ * should have at an LSN. {@code DefinitionFollower} stores the differences in the transaction that
  * publishes that LSN, where {@code followed.sql} makes them. So they change with the rows, in one
  * commit, as they did on the source.
  */

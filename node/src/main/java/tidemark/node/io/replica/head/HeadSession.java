@@ -1,9 +1,5 @@
 package tidemark.node.io.replica.head;
 
-import tidemark.node.io.replica.follow.FollowingHead;
-
-import tidemark.node.io.replica.follow.DefinitionFollower;
-
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -45,6 +41,8 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.follow.DefinitionFollower;
+import tidemark.node.io.replica.follow.FollowingHead;
 import tidemark.node.io.replica.head.HeadMigrator.Progress;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.view.PlaceholderViews;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
@@ -13,11 +14,19 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layout.TrustedNames;
 
-/** The SQL for a parent on the replica: one view over the versions of all its members. */
-record ParentView(ParentTable parent, Catalog catalog) {
+/**
+ * The SQL for a parent on the replica: one view over the versions of all its members.
+ *
+ * @param attached see {@link Attachments}
+ */
+record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attached) {
   private static final List<String> BOUNDS = List.of("_tm_from", "_tm_to");
   private static final List<String> BOUNDS_AND_GUARD =
       List.of("_tm_from", "_tm_to", "_tm_lowest", "_tm_highest", "_tm_fence", "_tm_refuse");
+
+  /** The planner turns this into each member's own conditions, or into none. */
+  private static final String OWN_ROWS =
+      "AND _tm_within AND (CASE WHEN _tm_attached = 0 OR tidemark_data.at_most(_tm_attached, (SELECT tidemark.lsn())) THEN 1 END) IS NOT NULL\n";
 
   /**
    * Comes after the tables' views, since it replaces that of a parent with rows of its own. The
@@ -29,12 +38,12 @@ record ParentView(ParentTable parent, Catalog catalog) {
     selected.addAll(shardGuard.isEmpty() ? BOUNDS : BOUNDS_AND_GUARD);
     // The columns of a closed member need not fit.
     Set<Integer> members = catalog.isClosed(parent.id()) ? Set.of() : Set.copyOf(parent.members());
-    String union =
+    List<TableLayout> tables =
         catalog.tables().stream()
             .filter(table -> members.contains(table.id()))
             .map(TableLayout::new)
-            .map(member -> "SELECT " + selectList(member, selected) + " FROM " + member.versions())
-            .collect(Collectors.joining(" UNION ALL "));
+            .toList();
+    String union = tables.isEmpty() ? "" : union(tables, selected, !shardGuard.isEmpty());
     return TrustedNames.inTypesOf(parent.columns())
         + Sql.template(
             ParentView.class,
@@ -49,7 +58,43 @@ record ParentView(ParentTable parent, Catalog catalog) {
                 "versions",
                 "(" + (union.isEmpty() ? neverCurrent() : union) + ") versions",
                 "shard_guard",
-                readable + notOnly() + (union.isEmpty() ? "" : shardGuard)));
+                readable + notOnly() + (union.isEmpty() ? "" : OWN_ROWS + shardGuard)));
+  }
+
+  /**
+   * If the planner could exclude every branch, it would drop the guards too. So one has no bound:
+   * on a head the first, whose shards check the LSN, and otherwise one more that is never scanned.
+   */
+  private String union(List<TableLayout> members, List<String> selected, boolean onHead) {
+    List<String> branches = new ArrayList<>();
+    TableLayout first = members.get(0);
+    for (TableLayout member : members) {
+      String within = onHead && branches.isEmpty() ? "true" : within(member.table());
+      branches.add(branch(member, selected, within, member.versions()));
+    }
+    if (!onHead && !parent.bounds().isEmpty()) {
+      branches.add(branch(first, selected, "now() IS NULL", first.undo()));
+    }
+    return String.join(" UNION ALL ", branches);
+  }
+
+  private String branch(TableLayout member, List<String> selected, String within, String from) {
+    return "SELECT %s, %s AS _tm_within, '%d'::int8 AS _tm_attached FROM %s"
+        .formatted(
+            selectList(member, selected),
+            within,
+            attached.getOrDefault(member.table().id(), Lsn.ZERO).bits(),
+            from);
+  }
+
+  private String within(Table member) {
+    List<String> conditions = new ArrayList<>();
+    for (ParentTable.Bound bound : parent.bounds().getOrDefault(member.id(), List.of())) {
+      parent.columns().stream()
+          .filter(column -> column.name().equals(bound.column()))
+          .forEach(key -> conditions.addAll(PartitionCondition.of(key, bound.values())));
+    }
+    return conditions.isEmpty() ? "true" : String.join(" AND ", conditions);
   }
 
   /**

@@ -1,9 +1,5 @@
 package tidemark.node.io.replica.view;
 
-import tidemark.core.schema.ReadLimits;
-
-import tidemark.node.Json;
-
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,9 +23,11 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.ReadLimit;
+import tidemark.core.schema.ReadLimits;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
@@ -95,6 +93,7 @@ public final class ReaderViews {
   private final Set<Integer> changed;
   private final Map<Integer, View> before;
   private final Map<Integer, View> after;
+  private final Map<Integer, Lsn> floors = new HashMap<>();
   private final List<String> grants = new ArrayList<>();
 
   /** These wait for {@link #create}: until then a type that is on its way out may have the name. */
@@ -136,9 +135,45 @@ public final class ReaderViews {
    */
   public static void suspend(Session session, Catalog shown, Set<Integer> relations)
       throws SQLException {
-    List<String> names = viewsOf(shown, relations).values().stream().map(View::qualified).toList();
+    Map<Integer, View> views = viewsOf(shown, relations);
+    for (ParentTable parent : shown.parents()) {
+      if (relations.contains(parent.id())
+          && parent.members().stream().noneMatch(relations::contains)) {
+        leaveToItsReaders(session, views.get(parent.id()));
+      }
+    }
+    List<String> names = views.values().stream().map(View::qualified).toList();
     if (!names.isEmpty()) {
       session.execute(String.join(";\n", suspensions(session, names)));
+    }
+  }
+
+  /** No storage changes under this view, so its readers need not be waited for. */
+  private static void leaveToItsReaders(Session session, View view) throws SQLException {
+    if (session.queryBoolean("SELECT tidemark_data.may_step_aside(?)", view.qualified())) {
+      Schemas schemas = Schemas.of(Stream.of(view));
+      List<String> script = new ArrayList<>(List.of(schemas.hold()));
+      script.add("SELECT tidemark_data.step_aside(%s)".formatted(Sql.literal(view.qualified())));
+      script.addAll(privileges(session, view.qualified(), view.columns(), view));
+      script.add(schemas.requireSame());
+      session.execute(String.join(";\n", script));
+    }
+  }
+
+  /** On a single server, before {@link #create}: finds the parents' {@link Attachments}. */
+  public void noteAttachments(Session session) throws SQLException {
+    Map<Integer, ParentTable> earlier = new HashMap<>();
+    diff.before().parents().forEach(parent -> earlier.put(parent.id(), parent));
+    for (ParentTable parent : diff.after().parents()) {
+      int id = parent.id();
+      if (changed.contains(id) && earlier.containsKey(id)) {
+        Attachments.after(session, diff, earlier.get(id), parent)
+            .ifPresent(
+                found -> {
+                  after.put(id, viewOf(parent, diff.after(), found.since()));
+                  floors.put(id, found.floor());
+                });
+      }
     }
   }
 
@@ -438,7 +473,7 @@ public final class ReaderViews {
         shardGuard.isEmpty() ? "\n" + Sql.load(ReaderViews.class, "hide-tags.sql") : "";
     String name = Sql.literal(view.qualified());
     String create =
-        view.create().apply(readable(id, since, shardGuard) + hidingTags, forShards)
+        view.create().apply(readable(id, floors.getOrDefault(id, since), shardGuard) + hidingTags, forShards)
             + "SELECT tidemark_data.require_own_view(%s);".formatted(name)
             + " SELECT tidemark_data.refuse_partial_dumps(%s)".formatted(name);
     // A head sends row locks on to its shards, which refuse them.
@@ -484,7 +519,8 @@ public final class ReaderViews {
 
   /** The same for a table's own rows on a head, whatever becomes of the tables that inherit it. */
   public String portionReadable(int id, Lsn since, String shardGuard) {
-    return exempt(id, after.get(id)) + readableFrom(id, diff.after().closed().containsKey(id) ? Lsn.MAX : since, shardGuard);
+    return exempt(id, after.get(id))
+        + readableFrom(id, diff.after().closed().containsKey(id) ? Lsn.MAX : since, shardGuard);
   }
 
   private String readableFrom(int id, Lsn floor, String shardGuard) {
@@ -599,13 +635,18 @@ public final class ReaderViews {
     }
     for (ParentTable parent : catalog.parents()) {
       if (changed.contains(parent.id())) {
-        ParentView layout = new ParentView(parent, catalog);
-        views.put(
-            parent.id(),
-            new View(parent.schema(), parent.name(), shown(parent.columns()), layout::view));
+        views.put(parent.id(), viewOf(parent, catalog, Map.of()));
       }
     }
     return views;
+  }
+
+  private static View viewOf(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attached) {
+    return new View(
+        parent.schema(),
+        parent.name(),
+        shown(parent.columns()),
+        new ParentView(parent, catalog, attached)::view);
   }
 
   private static List<Shown> shown(List<Table.Column> columns) {

@@ -1,7 +1,5 @@
 package tidemark.node.role.gate.diagnosis;
 
-import tidemark.node.io.replica.follow.NotCarried;
-
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -31,6 +29,7 @@ import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.QuorumMembers;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.BookieRegistrations;
+import tidemark.node.io.replica.follow.NotCarried;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalPositionProbe;
 import tidemark.node.status.Status;

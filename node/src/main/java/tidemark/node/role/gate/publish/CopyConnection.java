@@ -1,7 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import tidemark.node.io.replica.follow.DefinitionFollower;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
@@ -35,6 +33,7 @@ import tidemark.node.io.replica.collect.OldVersionCollector;
 import tidemark.node.io.replica.ddl.IndexBuilder;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.RenewedProofs;
+import tidemark.node.io.replica.follow.DefinitionFollower;
 import tidemark.node.role.gate.term.ClusterSpecs;
 import tidemark.node.role.gate.term.ControllerDriver;
 import tidemark.node.role.gate.term.LeaderTerm;

@@ -1,11 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import tidemark.node.base.postgres.Database;
-
-import tidemark.node.base.postgres.Session;
-
-import tidemark.node.io.replica.Replica;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -25,12 +19,15 @@ import tidemark.core.log.TimedLsn;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.PromotedException;
+import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.head.FenceWitnesses;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;

@@ -1,9 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import tidemark.node.io.replica.follow.SingleServer;
-
-import tidemark.node.io.replica.follow.DefinitionFollower;
-
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -34,6 +30,8 @@ import tidemark.node.io.replica.ddl.CopyMigrator;
 import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.RestoredCopy;
+import tidemark.node.io.replica.follow.DefinitionFollower;
+import tidemark.node.io.replica.follow.SingleServer;
 import tidemark.node.io.replica.head.ForeignServer;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -190,8 +188,7 @@ public final class PublishSession {
 
   /** For a single server: the source's definitions change with each LSN that readers get. */
   DefinitionFollower followDefinitions(ReaderEviction eviction) throws SQLException {
-    definitions =
-        Optional.of(new SingleServer(session, eviction, queues, gateTerm));
+    definitions = Optional.of(new SingleServer(session, eviction, queues, gateTerm));
     return definitions.get().follower();
   }
 
@@ -202,14 +199,15 @@ public final class PublishSession {
 
   /** Returns the LSN that readers now see. */
   public TimedLsn reveal(TimedLsn whole) throws SQLException {
-    return withDefinitions(() -> session
-        .first(
-            REVEAL,
-            Session::timedLsn,
-            whole.lsn().bits(),
-            whole.micros(),
-            gateTerm,
-            !needsPermission))
+    return withDefinitions(
+            () ->
+                session.first(
+                    REVEAL,
+                    Session::timedLsn,
+                    whole.lsn().bits(),
+                    whole.micros(),
+                    gateTerm,
+                    !needsPermission))
         .orElseThrow(() -> new SQLException("the replica is being rebuilt", "40001"));
   }
 
@@ -220,19 +218,21 @@ public final class PublishSession {
 
   /** See {@link tidemark.core.controller.CopyAction.Publish}. */
   TimedLsn publish(PublishProposal proposal, boolean reveal) throws SQLException {
-    return withDefinitions(() -> session
-        .first(PUBLISH, this::published, parameters(proposal, reveal)))
+    return withDefinitions(
+            () -> session.first(PUBLISH, this::published, parameters(proposal, reveal)))
         .orElseThrow(PublishSession::unpublishable);
   }
 
   /** Publishes, and also returns the cursors, which costs more with many channels. */
   public Checkpoint checkpoint(PublishProposal proposal, boolean reveal) throws SQLException {
-    return withDefinitions(() -> session
-        .first(
-            CHECKPOINT,
-            row ->
-                new Checkpoint(published(row), new QueueCursors(numbers(row, 8), numbers(row, 9))),
-            parameters(proposal, reveal, channels, channels)))
+    return withDefinitions(
+            () ->
+                session.first(
+                    CHECKPOINT,
+                    row ->
+                        new Checkpoint(
+                            published(row), new QueueCursors(numbers(row, 8), numbers(row, 9))),
+                    parameters(proposal, reveal, channels, channels)))
         .orElseThrow(PublishSession::unpublishable);
   }
 

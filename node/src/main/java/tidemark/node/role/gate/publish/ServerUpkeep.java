@@ -37,6 +37,7 @@ final class ServerUpkeep {
     this.session = session;
     accepted = term.config().accepted();
     server = new ServerDifferences(accepted, site, uri, session);
+    session.execute("SELECT tidemark_data.turn_jit_off()");
     run();
   }
 

@@ -1,7 +1,5 @@
 package tidemark.node.role.gate.term;
 
-import tidemark.node.io.replica.follow.NotCarried;
-
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -12,6 +10,7 @@ import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.replica.follow.NotCarried;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
 
@@ -23,7 +22,8 @@ public record LeaderTerm(
     LedgerClient ledgers,
     Leadership leadership,
     ControllerDriver controller,
-    Supplier<DatabaseSettings> sourceSettings, NotCarried notCarried) {
+    Supplier<DatabaseSettings> sourceSettings,
+    NotCarried notCarried) {
   Optional<SourceNotes> sourceNotes(Scope scope) throws SQLException {
     return Source.of(config).notes(scope, setup.slot());
   }

@@ -1,6 +1,6 @@
 -- See ViewFloors. A user's text may look like one of these calls, so the highest number counts.
 SELECT (
-    SELECT coalesce(max(found[1]::numeric), 0)
+    SELECT greatest(max(found[1]::numeric), (SELECT max(since) FROM tidemark_data.followed WHERE relation = v.oid), 0)
     FROM regexp_matches(pg_get_viewdef(v.oid),
       'tidemark(?:[.]readable[(]''(?:[^'']|'''')*''::text, |_data[.]lowest_planning[(])[('']?([0-9]{1,19})', 'g') found
     WHERE found[1]::numeric <= 9223372036854775807)::int8

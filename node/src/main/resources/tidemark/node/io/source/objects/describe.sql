@@ -57,6 +57,12 @@ SELECT id,
         CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
         CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END],
       NULL),
+    'partitioning', CASE WHEN c.relkind = 'p' OR c.relpartbound IS NOT NULL THEN json_build_object(
+      'bound', CASE WHEN octet_length(c.relpartbound::text) < 30000 AND c.relpartbound::text !~ ':consttype \d{5}'
+        THEN pg_get_expr(c.relpartbound, 0) ELSE '' END,
+      'key_column', (
+        SELECT partattrs[0] FROM pg_partitioned_table
+        WHERE partrelid = id AND partclass[0] < 16384 AND partcollation[0] < 16384 LIMIT 1)) END,
     'limits', c.limits, 'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
@@ -73,7 +79,7 @@ SELECT id,
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
-      relam, {thorough} AND {is_selected} AS is_selected,
+      relam, relpartbound, {thorough} AND {is_selected} AS is_selected,
       {kind} AS kind, {published_as} AS published_as,
       {read_limits} AS limits, {key_version} AS key_version, {parents_version} AS parents_version,
       {thorough} AND {in_trigger} AND {is_superseded} AS superseded

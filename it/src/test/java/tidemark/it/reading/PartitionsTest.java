@@ -1,0 +1,109 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.lab.rig.Database;
+
+/**
+ * A query of a parent reads only the partitions that it needs, and outlives their coming and going.
+ */
+class PartitionsTest {
+  private static final String TOTAL = "SELECT sum(amount) FROM postings";
+
+  private static final String LEDGER =
+      """
+      CREATE TABLE postings (day date, "the kind" text, amount int) PARTITION BY RANGE (day);
+      CREATE TABLE old PARTITION OF postings FOR VALUES FROM (MINVALUE) TO ('2027-01-01');
+      CREATE TABLE jan PARTITION OF postings FOR VALUES FROM ('2027-01-01') TO ('2027-02-01') PARTITION BY LIST ("the kind");
+      CREATE TABLE fees PARTITION OF jan FOR VALUES IN ('a, ''fee'')', NULL);
+      CREATE TABLE moves PARTITION OF jan FOR VALUES IN ('in', 'out');
+      CREATE TABLE feb (LIKE postings); INSERT INTO feb VALUES ('2027-02-01', 'in', 16);
+      INSERT INTO postings VALUES ('2026-12-31', 'in', 1), ('2027-01-01', NULL, 2), ('2027-01-31', 'a, ''fee'')', 4), ('2027-01-01', 'out', 8);
+      CREATE VIEW total AS SELECT sum(amount) FROM postings
+      """;
+
+  @Test
+  void areExcludedAttachedAndDetachedBesideTheirReaders() throws SQLException {
+    try (Replication replication = Replication.of(LEDGER)) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      assertThat(scanned(replication, "true")).containsExactly("fees", "moves", "old");
+      assertThat(scanned(replication, "day < '2027-01-01'")).containsExactly("old");
+      assertThat(scanned(replication, "day = '2027-01-01'")).containsExactly("fees", "moves");
+      assertThat(scanned(replication, "\"the kind\" = 'out'")).containsExactly("moves", "old");
+      assertThat(scanned(replication, "day > '2028-01-01'")).isEmpty();
+      assertThat(
+              refusal(
+                  replica,
+                  "BEGIN; DELETE FROM tidemark.serving; " + TOTAL + " WHERE day > '2028-01-01'"))
+          .isEqualTo("40001");
+
+      replica.execute("GRANT SELECT ON postings TO pg_monitor");
+      try (Connection first = replica.connect();
+          Statement report = first.createStatement();
+          Connection second = replica.connect();
+          Statement latest = second.createStatement()) {
+        report.execute(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE running CURSOR FOR TABLE total");
+        latest.execute("BEGIN; " + TOTAL);
+        change(
+            replication,
+            "ALTER TABLE postings ATTACH PARTITION feb FOR VALUES FROM ('2027-02-01') TO ('2027-03-01')",
+            "31");
+        assertThat(answer(latest, TOTAL)).isIn("31", "40001");
+        change(
+            replication,
+            "CREATE TABLE rest PARTITION OF postings DEFAULT; INSERT INTO rest VALUES (NULL, '', 32)",
+            "63");
+        assertThat(answer(report, "SELECT sum(amount) FROM feb")).isEqualTo("16");
+        assertThat(answer(report, TOTAL)).isEqualTo("15");
+        change(replication, "ALTER TABLE postings DETACH PARTITION old", "62");
+        assertThat(answer(report, "FETCH running")).isEqualTo("15");
+      }
+      change(
+          replication,
+          "ALTER TABLE postings DETACH PARTITION feb; UPDATE feb SET day = '2029-01-01';"
+              + " ALTER TABLE postings ATTACH PARTITION feb FOR VALUES FROM ('2029-01-01') TO (MAXVALUE)",
+          "62");
+      assertThat(scanned(replication, "day > '2028-01-01'")).containsExactly("feb", "rest");
+    }
+  }
+
+  private static void change(Replication replication, String ddl, String total) {
+    replication.source().execute(ddl);
+    replication.catchUp();
+    assertThat(replication.replica().value("TABLE total")).isEqualTo(total);
+    assertThat(refusal(replication.replica(), "SET ROLE pg_monitor; " + TOTAL)).isEmpty();
+  }
+
+  /** The partitions whose current rows are in the plan. The answer has to be the source's. */
+  private static List<String> scanned(Replication replication, String condition) {
+    String query = TOTAL + " WHERE " + condition;
+    assertThat(replication.replica().rows(query)).isEqualTo(replication.source().rows(query));
+    return Pattern.compile(" on current_([a-z]+)_")
+        .matcher(String.join("\n", replication.replica().rows("EXPLAIN " + query)))
+        .results()
+        .map(found -> found.group(1))
+        .sorted()
+        .toList();
+  }
+
+  /** Its one value, or its SQLSTATE. */
+  static String answer(Statement statement, String query) {
+    try (ResultSet row = statement.executeQuery(query)) {
+      row.next();
+      return row.getString(1);
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+}
