@@ -41,6 +41,7 @@ class NamesakesTest {
           replica.execute(
               MALLORY
                   + """
+                  DROP VIEW open_accounts; DROP FUNCTION fee;
                   SET ROLE mallory; CREATE VIEW open_accounts AS SELECT rolname FROM pg_authid;
                   CREATE FUNCTION fee(int) RETURNS int RETURN 0
                   """);
@@ -117,6 +118,7 @@ class NamesakesTest {
           Database replica = replication.replica();
           replica.execute(
               """
+              DROP VIEW shown, salaries; DROP DOMAIN grade;
               CREATE TABLE salaries AS SELECT 42 AS amount; CREATE INDEX by_v ON salaries (amount);
               CREATE DOMAIN grade AS int; CREATE SEQUENCE tickets
               """);
@@ -163,7 +165,8 @@ class NamesakesTest {
         replication -> {
           Database replica = replication.replica();
           replica.execute(
-              copied
+              "DROP FUNCTION twice, half, \"Rate\", fee;"
+                  + copied
                   + """
                   CREATE FUNCTION "Rate"() RETURNS int RETURN 2; CREATE FUNCTION fee(int) RETURNS text RETURN 'mine';
                   CREATE VIEW mine AS SELECT "Rate"(), fee(0), twice(2), half(2)
@@ -191,7 +194,7 @@ class NamesakesTest {
         bucket + "10; CREATE TABLE loans (id int PRIMARY KEY, v int)",
         replication -> {
           Database replica = replication.replica();
-          replica.execute(bucket + "7");
+          replica.execute("DROP FUNCTION bucket; " + bucket + "7");
           replication.source().execute("CREATE INDEX ON loans (bucket(v))");
           replication.catchUp();
           eventually(() -> assertThat(replica.rows(indexes)).hasSize(2));
@@ -412,7 +415,7 @@ class NamesakesTest {
           Database replica = replication.replica();
           replica.execute(
               """
-              ALTER DATABASE replica OWNER TO mallory; SET ROLE mallory;
+              DROP FUNCTION fee(int), fee(text), rate; ALTER DATABASE replica OWNER TO mallory; SET ROLE mallory;
               CREATE FUNCTION fee(int) RETURNS int RETURN 0; CREATE FUNCTION fee(text) RETURNS int RETURN 0;
               CREATE FUNCTION rate() RETURNS int RETURN 0; ALTER FUNCTION rate OWNER TO pg_database_owner
               """);

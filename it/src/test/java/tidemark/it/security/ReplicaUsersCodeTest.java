@@ -78,7 +78,7 @@ class ReplicaUsersCodeTest {
     try (Replication replication = Replication.between(source, replica)) {
       replication.catchUp();
       replica.execute(
-          "CREATE DOMAIN checked AS int CHECK (trap(VALUE) > 0); ALTER DOMAIN checked OWNER TO pg_checkpoint");
+          "DROP DOMAIN checked; CREATE DOMAIN checked AS int CHECK (trap(VALUE) > 0); ALTER DOMAIN checked OWNER TO pg_checkpoint");
       replication.assertSameAfter(INDEXED.formatted("later"));
       source.execute(
           "CREATE TABLE computed (k int PRIMARY KEY, g int GENERATED ALWAYS AS (k + trap(1)) STORED)",
@@ -199,7 +199,10 @@ class ReplicaUsersCodeTest {
             + function.formatted("masked", "SELECT length('--') + public.twice(v)");
     try (Replication replication = Replication.of(functions, "CREATE TABLE t (v int)")) {
       replication.catchUp();
-      replication.replica().execute(functions);
+      replication
+          .replica()
+          .execute(
+              "ALTER FUNCTION twice OWNER TO postgres; ALTER FUNCTION masked OWNER TO postgres");
       replication.source().execute("CREATE INDEX ON t (masked(v)); CREATE INDEX ON t (twice(v))");
       replication.catchUp();
       eventually(

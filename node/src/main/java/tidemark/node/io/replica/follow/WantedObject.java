@@ -39,14 +39,14 @@ record WantedObject(
     ROUTINE
   }
 
-  record Key(int object, Kind kind) {}
+  record ObjectKey(int object, Kind kind) {}
 
   record Grant(String role, String column) {}
 
   /** One that applies to {@code SELECT}. */
   record Policy(boolean permissive, List<String> roles, String condition, boolean readsTables) {}
 
-  Key key() {
-    return new Key(object, kind);
+  ObjectKey key() {
+    return new ObjectKey(object, kind);
   }
 }

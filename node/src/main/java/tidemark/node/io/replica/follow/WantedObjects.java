@@ -15,7 +15,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReplay;
 import tidemark.node.io.definitions.DefinitionStore;
 import tidemark.node.io.definitions.ReservedWords;
-import tidemark.node.io.replica.follow.WantedObject.Key;
+import tidemark.node.io.replica.follow.WantedObject.ObjectKey;
 
 /**
  * What a server should have at an LSN, and which of that it has not been told. It starts from one
@@ -26,10 +26,10 @@ final class WantedObjects {
 
   private final Set<String> wordsToQuote;
   private final Optional<DefinitionReplay> replay;
-  private final Map<Integer, List<Key>> keysByOwner = new HashMap<>();
-  private final Map<Key, WantedObject> objects = new HashMap<>();
-  private final Set<Key> unsent = new HashSet<>();
-  private Set<Key> sent = Set.of();
+  private final Map<Integer, List<ObjectKey>> keysByOwner = new HashMap<>();
+  private final Map<ObjectKey, WantedObject> objects = new HashMap<>();
+  private final Set<ObjectKey> unsent = new HashSet<>();
+  private Set<ObjectKey> sent = Set.of();
   private Lsn lsn = Lsn.ZERO;
 
   WantedObjects(DefinitionStore stored, ReservedWords reserved, Lsn at) throws SQLException {
@@ -59,8 +59,9 @@ final class WantedObjects {
           ObjectDefinition.wantedOf(
               definitions.namesAndStatementsOf(owner, wordsToQuote),
               definitions.isUnprinted(owner));
-      List<Key> keys = now.stream().map(WantedObject::key).toList();
-      for (Key key : Objects.requireNonNullElse(keysByOwner.put(owner, keys), List.<Key>of())) {
+      List<ObjectKey> keys = now.stream().map(WantedObject::key).toList();
+      for (ObjectKey key :
+          Objects.requireNonNullElse(keysByOwner.put(owner, keys), List.<ObjectKey>of())) {
         if (!keys.contains(key)) {
           objects.remove(key);
           unsent.add(key);
@@ -79,7 +80,7 @@ final class WantedObjects {
     unsent.addAll(
         server.list(
             "SELECT object, kind FROM tidemark_data.followed WHERE wanted IS NOT NULL",
-            row -> new Key(row.getInt(1), WantedObject.Kind.valueOf(row.getString(2)))));
+            row -> new ObjectKey(row.getInt(1), WantedObject.Kind.valueOf(row.getString(2)))));
   }
 
   /** For a server that has been told the earlier ones. */
@@ -92,7 +93,7 @@ final class WantedObjects {
   /** {@link #committed} has to follow. */
   void send(Session server) throws SQLException {
     sent = Set.copyOf(unsent);
-    for (List<Key> some : Iterables.partition(sent, OBJECTS_PER_STATEMENT)) {
+    for (List<ObjectKey> some : Iterables.partition(sent, OBJECTS_PER_STATEMENT)) {
       server.call(
           "SELECT tidemark_data.want(?::jsonb, ?::jsonb)",
           Json.write(some.stream().map(objects::get).filter(Objects::nonNull).toList()),

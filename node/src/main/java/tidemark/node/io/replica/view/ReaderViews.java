@@ -473,7 +473,10 @@ public final class ReaderViews {
         shardGuard.isEmpty() ? "\n" + Sql.load(ReaderViews.class, "hide-tags.sql") : "";
     String name = Sql.literal(view.qualified());
     String create =
-        view.create().apply(readable(id, floors.getOrDefault(id, since), shardGuard) + hidingTags, forShards)
+        view.create()
+                .apply(
+                    readable(id, floors.getOrDefault(id, since), shardGuard) + hidingTags,
+                    forShards)
             + "SELECT tidemark_data.require_own_view(%s);".formatted(name)
             + " SELECT tidemark_data.refuse_partial_dumps(%s)".formatted(name);
     // A head sends row locks on to its shards, which refuse them.

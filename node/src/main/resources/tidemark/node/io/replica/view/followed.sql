@@ -673,13 +673,13 @@ DECLARE
   f tidemark_data.followed;
   spent int8;
 BEGIN
-  FOR f IN SELECT * FROM tidemark_data.followed WHERE kind IN ('TABLE', 'SCHEMA') AND (granted <> '[]' OR routine IS NOT NULL)
-    AND problem IS DISTINCT FROM 'promoted' LIMIT most
+  FOR f IN
+    SELECT * FROM tidemark_data.followed
+    WHERE made IS NOT NULL AND (kind = 'TABLE' AND routine IS NOT NULL OR kind = 'SCHEMA' AND made_name <> 'public') LIMIT most
   LOOP
-    PERFORM tidemark_data.change_grants(f.kind, tidemark_data.present(f), f.granted, '[]')
-    WHERE f.made_name IS DISTINCT FROM 'public'; -- A promotion takes that schema to be open to all, as a new one is.
-    PERFORM tidemark_data.set_filter(f.routine, f.limits, NULL, NULL);
-    UPDATE tidemark_data.followed SET granted = '[]', problem = 'promoted' WHERE (object, kind) = (f.object, f.kind);
+    PERFORM tidemark_data.change_grants(f.kind, tidemark_data.present(f), f.granted, '[]') WHERE f.kind = 'SCHEMA';
+    PERFORM tidemark_data.withdraw(f.object, f.kind) WHERE f.kind = 'TABLE';
+    UPDATE tidemark_data.followed SET made = NULL WHERE (object, kind) = (f.object, f.kind);
   END LOOP;
   IF NOT FOUND THEN
     PERFORM tidemark_data.withdraw(object, kind)
