@@ -2,6 +2,7 @@ package tidemark.core.apply;
 
 import java.util.List;
 import tidemark.core.log.Change;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -17,9 +18,20 @@ import tidemark.core.log.TimedLsn;
  *     must bring the same ones.
  * @param resolved the resolved LSN: no part is left to apply at or below it. A channel with nothing
  *     to write advances it without storing it.
+ * @param unnoted the furthest that any of its frames had, for when the queues are lost
  */
 public record ChannelProgress(
-    TimedLsn applied, long ordinal, long digest, TimedLsn resolved, Cursor cursor) {
+    TimedLsn applied,
+    long ordinal,
+    long digest,
+    TimedLsn resolved,
+    Cursor cursor,
+    CommitDigest unnoted) {
+  public ChannelProgress(
+      TimedLsn applied, long ordinal, long digest, TimedLsn resolved, Cursor cursor) {
+    this(applied, ordinal, digest, resolved, cursor, CommitDigest.NONE);
+  }
+
   /** A multiplier that spreads bits: 2^64 over the golden ratio. */
   private static final long ODD = 0x9E3779B97F4A7C15L;
 

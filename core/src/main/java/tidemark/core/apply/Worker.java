@@ -9,6 +9,7 @@ import tidemark.core.Invariant;
 import tidemark.core.ProblemException;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.Change;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
@@ -53,6 +54,8 @@ public final class Worker {
   private TimedLsn resolved;
   private long passed;
   private long passedDigest;
+  private CommitDigest unnoted;
+  private ChannelProgress filled;
   private long attempt;
 
   /** By stream, the part's last chunk that a batch has taken. It is staged until that commits. */
@@ -102,6 +105,8 @@ public final class Worker {
     resolved = recovered.resolved();
     passed = recovered.cursor().passed();
     passedDigest = recovered.cursor().passedDigest();
+    unnoted = recovered.unnoted();
+    filled = recovered;
     attempt = recovered.cursor().attempt();
   }
 
@@ -131,6 +136,7 @@ public final class Worker {
 
   public void receive(Frame frame) {
     pendingFrames.receive(frame);
+    unnoted = unnoted.orLater(frame.unnoted());
     if (!pendingFrames.isEmpty()) {
       forgottenPart = Optional.empty();
     }
@@ -207,7 +213,15 @@ public final class Worker {
       caughtUp = !hasQueuedWork(applyLimit);
     }
     resolve(applyLimit);
-    return new ChannelProgress(applied, ordinal, digest, resolved, cursor());
+    // A newer digest alone is no progress.
+    if (!filled.equals(progress(filled.unnoted()))) {
+      filled = progress(unnoted);
+    }
+    return filled;
+  }
+
+  private ChannelProgress progress(CommitDigest commits) {
+    return new ChannelProgress(applied, ordinal, digest, resolved, cursor(), commits);
   }
 
   private Lsn unpublished() {

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
@@ -68,8 +69,10 @@ public final class Capture {
    * What the queues held when this attempt took them over.
    *
    * @param ends the end of each of the capture partition's queues, in the partition's order
+   * @param unnoted the furthest that the last frame of any queue has
    */
-  public record Recovered(long attempt, List<QueueOffset> ends, ChannelWatermarks watermarks) {}
+  public record Recovered(
+      long attempt, List<QueueOffset> ends, ChannelWatermarks watermarks, CommitDigest unnoted) {}
 
   /** Why reading has to pause. */
   public enum Throttle {
@@ -103,6 +106,7 @@ public final class Capture {
   private final SchemaMessageHandler schemaMessages;
   private final OpenTransactions open;
   private final EarlyClosures earlyClosures = new EarlyClosures();
+  private final UnnotedCommits unnoted;
 
   /** The WAL has been read, and split, up to here. Always a place where reading can resume. */
   private TimedLsn read;
@@ -134,6 +138,7 @@ public final class Capture {
     watermarks = recovered.watermarks();
     partition = watermarks.partition();
     read = watermarks.lowest();
+    unnoted = new UnnotedCommits(read.lsn(), recovered.unnoted());
     senders = new FrameSenders(partition, recovered.attempt(), recovered.ends(), read);
     schema = new CapturedSchema(subject);
     schemaMessages = new SchemaMessageHandler(subject, schema);
@@ -146,7 +151,7 @@ public final class Capture {
       readBefore = readBefore.max(sender.durable().watermark());
       if (sender.durable().frames() > 0) {
         // Tells the worker at once to drop what the last attempt left unfinished.
-        sender.flush(read, this.queues);
+        sender.flush(read, recovered.unnoted(), this.queues);
       }
     }
   }
@@ -202,6 +207,11 @@ public final class Capture {
             });
   }
 
+  /** It has to see each event before {@link #accept} does. */
+  public UnnotedCommits unnoted() {
+    return unnoted;
+  }
+
   /** Each takes effect when reading passes its LSN. */
   public EarlyClosures earlyClosures() {
     return earlyClosures;
@@ -218,15 +228,17 @@ public final class Capture {
   public void flush(boolean heartbeats) {
     boolean sendsManifests =
         settings.manifests() && !senders.of(partition.manifests()).isCongested();
+    CommitDigest digest = unnoted.upTo(read.lsn());
     senders.flush(
         read,
+        digest,
         channel ->
             (heartbeats && isNextToBeat(channel))
                 || !sendsManifests
                 || watermarks.awaitsFrameBeyond(channel, senders.of(channel).sent().watermark()),
         queues);
     if (sendsManifests) {
-      senders.flushManifest(read, queues);
+      senders.flushManifest(read, digest, queues);
     }
     if (heartbeats) {
       nextHeartbeat = (nextHeartbeat + HEARTBEATS) % partition.size();

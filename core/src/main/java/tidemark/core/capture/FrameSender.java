@@ -3,6 +3,7 @@ package tidemark.core.capture;
 import java.util.function.Consumer;
 import tidemark.core.Invariant;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.QueueOffset;
@@ -63,14 +64,15 @@ final class FrameSender {
   }
 
   /** Frames the open items, which must be all of this channel's parts up to {@code read}. */
-  void flush(TimedLsn read, Consumer<Frame> queues) {
+  void flush(TimedLsn read, CommitDigest unnoted, Consumer<Frame> queues) {
     int from = 0;
     do {
       int to = Math.min(open.size(), from + Frame.MAX_BODY_BYTES);
       boolean continues = to < open.size();
       TimedLsn watermark = continues ? sent.watermark() : sent.watermark().max(read);
       Frame frame =
-          new Frame(queue, attempt, !hasBegun, sent, watermark, continues, open.slice(from, to));
+          new Frame(
+              queue, attempt, !hasBegun, sent, watermark, continues, open.slice(from, to), unnoted);
       hasBegun = true;
       sent = frame.end();
       queues.accept(frame);

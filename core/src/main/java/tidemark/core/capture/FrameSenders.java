@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.QueueOffset;
@@ -68,22 +69,23 @@ final class FrameSenders {
    * Frames all open items. A channel without any gets a heartbeat if {@code wantsHeartbeat} says so
    * and its watermark would advance.
    */
-  void flush(TimedLsn read, IntPredicate wantsHeartbeat, Consumer<Frame> queues) {
+  void flush(
+      TimedLsn read, CommitDigest unnoted, IntPredicate wantsHeartbeat, Consumer<Frame> queues) {
     for (int index = 0; index < channels.size(); index++) {
       FrameSender sender = channels.get(index);
       if (sender.hasItems()
           || (canAdvance(sender, read) && wantsHeartbeat.test(partition.queue(index)))) {
-        sender.flush(read, queues);
+        sender.flush(read, unnoted, queues);
       }
     }
     openBytes = 0;
     isOneFilling = false;
   }
 
-  void flushManifest(TimedLsn read, Consumer<Frame> queues) {
+  void flushManifest(TimedLsn read, CommitDigest unnoted, Consumer<Frame> queues) {
     if (canAdvance(manifests, read)) {
       manifests.add(new FrameItem.Manifest(listedChannels));
-      manifests.flush(read, queues);
+      manifests.flush(read, unnoted, queues);
       listedChannels.clear();
     }
   }

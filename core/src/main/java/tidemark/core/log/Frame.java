@@ -13,6 +13,7 @@ import tidemark.core.ProblemException;
  * @param start where the previous frame ended, with its watermark; this chains the frames
  * @param continues whether the body goes on in the next frame, as it must for a value larger than a
  *     frame
+ * @param unnoted of all channels' commits up to the watermark that the source had no note of yet
  */
 public record Frame(
     int queue,
@@ -21,14 +22,31 @@ public record Frame(
     QueueOffset start,
     TimedLsn watermark,
     boolean continues,
-    byte[] body) {
+    byte[] body,
+    CommitDigest unnoted) {
   public static final int MAX_BODY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 70;
   private static final int CONTINUES = 1;
   private static final int FIRST = 2;
+  private static final int UNNOTED = 4;
+
+  public Frame(
+      int queue,
+      long attempt,
+      boolean first,
+      QueueOffset start,
+      TimedLsn watermark,
+      boolean continues,
+      byte[] body) {
+    this(queue, attempt, first, start, watermark, continues, body, CommitDigest.NONE);
+  }
+
+  private boolean hasUnnoted() {
+    return !unnoted.equals(CommitDigest.NONE);
+  }
 
   public int sizeBytes() {
-    return OVERHEAD_BYTES + body.length;
+    return OVERHEAD_BYTES + body.length + (hasUnnoted() ? CommitDigest.BYTES : 0);
   }
 
   public QueueOffset end() {
@@ -56,11 +74,15 @@ public record Frame(
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter(sizeBytes());
-    int flags = (continues ? CONTINUES : 0) | (first ? FIRST : 0);
+    int flags = (continues ? CONTINUES : 0) | (first ? FIRST : 0) | (hasUnnoted() ? UNNOTED : 0);
     start.writeTo(
         out.int8(VersionedFormat.FRAME.written()).int8(flags).int32(queue).int64(attempt));
     watermark.writeTo(out);
-    return out.int32(body.length).bytes(body, 0, body.length).withChecksum();
+    out.int32(body.length).bytes(body, 0, body.length);
+    if (hasUnnoted()) {
+      unnoted.writeTo(out);
+    }
+    return out.withChecksum();
   }
 
   public static Frame decode(byte[] bytes) {
@@ -75,7 +97,8 @@ public record Frame(
             QueueOffset.read(in),
             TimedLsn.read(in),
             (flags & CONTINUES) != 0,
-            in.bytes(in.int32()));
+            in.bytes(in.int32()),
+            (flags & UNNOTED) != 0 ? CommitDigest.read(in) : CommitDigest.NONE);
     in.expectChecksum();
     return frame;
   }

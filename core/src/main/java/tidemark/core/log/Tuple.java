@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.zip.Checksum;
 
 /**
  * A row's values, as a view of bytes in the {@code TupleData} format of {@code pgoutput}. They pass
@@ -209,6 +210,10 @@ public final class Tuple {
 
   public void writeTo(ByteWriter out) {
     out.int16(columns()).bytes(bytes, starts[0], sizeBytes());
+  }
+
+  public void addTo(Checksum checksum) {
+    checksum.update(bytes, starts[0], sizeBytes());
   }
 
   static void writeValue(byte[] value, ByteWriter out) {

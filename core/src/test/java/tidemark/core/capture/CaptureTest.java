@@ -16,6 +16,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.Change;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.Lsn;
@@ -143,7 +144,8 @@ class CaptureTest {
                 1,
                 List.of(EMPTY, EMPTY),
                 new ChannelWatermarks(
-                    CapturePartition.whole(1), List.of(EMPTY.watermark()), EMPTY.watermark())),
+                    CapturePartition.whole(1), List.of(EMPTY.watermark()), EMPTY.watermark()),
+                CommitDigest.NONE),
             frames::add);
     WalEvent.Context savepoint = new WalEvent.Context(TRANSACTION.xid(), 1);
 
@@ -250,7 +252,7 @@ class CaptureTest {
     return new Capture(
         new Capture.Settings(1 << 20, 1 << 20, 1 << 20, CAP_BYTES, false),
         subject,
-        new Capture.Recovered(2, List.of(first, second, EMPTY), watermarks),
+        new Capture.Recovered(2, List.of(first, second, EMPTY), watermarks, CommitDigest.NONE),
         sent::add);
   }
 
@@ -264,7 +266,8 @@ class CaptureTest {
                 1,
                 List.of(EMPTY, EMPTY),
                 new ChannelWatermarks(
-                    CapturePartition.whole(1), List.of(EMPTY.watermark()), EMPTY.watermark())),
+                    CapturePartition.whole(1), List.of(EMPTY.watermark()), EMPTY.watermark()),
+                CommitDigest.NONE),
             sent::add);
 
     int xid = 700;

@@ -18,6 +18,7 @@ import tidemark.core.controller.ChannelEnd;
 import tidemark.core.controller.Event;
 import tidemark.core.controller.Retention;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
@@ -45,6 +46,7 @@ final class CaptureAttempt extends Node {
   private GateClient gate;
   private Retention retention = Retention.UNKNOWN;
   private TimedLsn holdLifted = TimedLsn.ZERO;
+  private CommitDigest unnoted = CommitDigest.NONE;
   private Lsn floor;
   private boolean ticking;
   private final boolean pushes = world.percent(70);
@@ -96,6 +98,7 @@ final class CaptureAttempt extends Node {
         return;
       }
       ends.add(queues.of(queue).durableEnd());
+      unnoted = unnoted.orLater(queues.of(queue).lastUnnoted());
       world.reachIf(
           queues.of(queue).read(ends.get(queue).frames() - 1).filter(Frame::continues).isPresent(),
           Rare.CONTINUED_FRAME_TORN);
@@ -128,7 +131,10 @@ final class CaptureAttempt extends Node {
       return;
     }
     walsender = connection.get();
-    Capture.Recovered recovered = new Capture.Recovered(attempt, ends, watermarks);
+    if (latest) {
+      cluster.source().checkHas(unnoted);
+    }
+    Capture.Recovered recovered = new Capture.Recovered(attempt, ends, watermarks, unnoted);
     SourceSchema schema = cluster.workload().schema();
     Capture.Input subject =
         new Capture.Input(
@@ -141,12 +147,20 @@ final class CaptureAttempt extends Node {
             new TextsInMemory());
     floor = cluster.scenario().redundantQueues() ? queues.madeAt() : cluster.source().readLimit();
     capture = new Capture(settings, subject, recovered, this::append);
+    note(ends.stream().map(end -> end.watermark().lsn()).reduce(Lsn.ZERO, Lsn::max));
+    every(3 * TICK_MILLIS, () -> note(capture.read().lsn()));
     capture.applied(trimmedBytes());
     meter.applied(trimmedBytes());
     gate = new GateClient(this, this::talk);
     wake();
     every(4 * TICK_MILLIS, this::resend);
     every(cluster.scenario().heartbeatMillis(), () -> meter.step(() -> capture.flush(true)));
+  }
+
+  /** As {@code CommitNoter}, but later. */
+  private void note(Lsn lsn) {
+    cluster.source().noteCommits(lsn);
+    capture.unnoted().noted(lsn);
   }
 
   /** As {@code ResyncRecord}. */
@@ -186,7 +200,11 @@ final class CaptureAttempt extends Node {
     }
     meter.step(() -> capture.flush(false));
     cluster.recoveredGate().announced(capture.lowestWatermark());
-    Lsn safe = walRelease.advance(capture.lowestWatermark().lsn(), retention.consistent(), 0);
+    Lsn safe =
+        walRelease.advance(
+            capture.lowestWatermark().lsn().min(capture.unnoted().releasable()),
+            retention.consistent(),
+            0);
     cluster.source().release(safe);
     if (world.percent(20)) {
       queues.manifests().trimThrough(capture.lowestWatermark());
@@ -261,6 +279,7 @@ final class CaptureAttempt extends Node {
     world.reachIf(
         event instanceof WalEvent.Commit commit && capture.read().covers(commit.commit()),
         Rare.SOURCE_REPEATED_A_COMMIT);
+    capture.unnoted().observe(event);
     meter.step(() -> capture.accept(event));
     cluster.source().noteRead(capture.read().lsn());
   }

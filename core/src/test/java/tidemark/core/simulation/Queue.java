@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -102,6 +103,10 @@ final class Queue {
 
   QueueOffset durableEnd() {
     return synced == 0 ? start : frames.get(synced - 1).end();
+  }
+
+  CommitDigest lastUnnoted() {
+    return synced == 0 ? CommitDigest.NONE : frames.get(synced - 1).unnoted();
   }
 
   /** Where the frames that have not been trimmed begin. */

@@ -3,6 +3,7 @@ package tidemark.core.simulation;
 /** What the simulation was written to reach. The suite fails if too few runs get to one of them. */
 enum Rare {
   SOURCE_STREAMED,
+  QUEUES_BEYOND_THE_NOTE,
   SOURCE_REPEATED_A_COMMIT,
   STREAM_RESENT_IN_ONE_PIECE,
   SAVEPOINT_UNDONE_IN_STAGE,

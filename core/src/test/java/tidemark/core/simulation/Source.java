@@ -1,11 +1,16 @@
 package tidemark.core.simulation;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import tidemark.core.capture.DigestCheck;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.source.PgOutput;
 
 /** The source's replication slot. */
 final class Source {
@@ -15,6 +20,7 @@ final class Source {
   private final NavigableSet<Lsn> positions = new TreeSet<>();
   private Lsn released;
   private Lsn readLimit;
+  private Lsn commitLimit = Lsn.ZERO;
   private Lsn belowSnapshot = Lsn.ZERO;
 
   Source(World world, History history) {
@@ -51,6 +57,29 @@ final class Source {
   /** As {@code SourceNotes.Note.READ_LIMIT}, with no margin. */
   void noteRead(Lsn lsn) {
     readLimit = readLimit.max(lsn);
+  }
+
+  /** As {@code SourceNotes.Note.COMMIT_LIMIT}. */
+  void noteCommits(Lsn lsn) {
+    commitLimit = commitLimit.max(lsn);
+  }
+
+  /** It is never restored, so another walsender has to give the queues' last digest again. */
+  void checkHas(CommitDigest digest) {
+    if (commitLimit.covers(digest.upTo())) {
+      return;
+    }
+    world.reach(Rare.QUEUES_BEYOND_THE_NOTE);
+    DigestCheck check = new DigestCheck(commitLimit, Lsn.MAX, List.of(digest));
+    Walsender again = connect(released.max(check.start())).orElseThrow();
+    PgOutput decoder = new PgOutput();
+    while (again.hasMore() && !check.proven().covers(digest.upTo())) {
+      again.poll().flatMap(decoder::decode).ifPresent(check::observe);
+    }
+    DurableOnce.require(
+        check.proven().covers(digest.upTo()),
+        new TimedLsn(digest.upTo(), 0),
+        "is queued, but the source has neither a note of it nor its digest");
   }
 
   Lsn readLimit() {

@@ -22,6 +22,7 @@ import tidemark.core.capture.ChannelWatermarks;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
@@ -187,7 +188,8 @@ class PgOutputFuzzTest {
     return new Capture(
         new Capture.Settings(400, 1, Long.MAX_VALUE, Long.MAX_VALUE, true),
         SUBJECT,
-        new Capture.Recovered(1, Collections.nCopies(3, QueueOffset.start(at(1))), watermarks),
+        new Capture.Recovered(
+            1, Collections.nCopies(3, QueueOffset.start(at(1))), watermarks, CommitDigest.NONE),
         frames::add);
   }
 }

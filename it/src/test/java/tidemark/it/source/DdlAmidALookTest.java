@@ -33,10 +33,8 @@ class DdlAmidALookTest {
   /** Only the session that looks sends this; see {@code quick-rows.sql}. */
   private static final String LISTING = "other_xmin";
 
-  /**
-   * A look begins with this if a commit waits for it. What the look closes then goes out at once.
-   */
-  private static final String FOR_A_COMMIT = "commit_limit";
+  /** The session sends this between a look that has passed a commit on, and the next. */
+  private static final String NOTE = "commit_limit";
 
   /** Keeps the next look from mending at once what this one has done. */
   private static final Duration DELAY = Duration.ofMillis(200);
@@ -70,7 +68,6 @@ class DdlAmidALookTest {
         String oid = source.value("SELECT 'holds'::regclass::oid");
         String binaryOid = new String(Ints.toByteArray(Integer.parseInt(oid)), ISO_8859_1);
         AtomicBoolean doubted = new AtomicBoolean();
-        AtomicBoolean reread = new AtomicBoolean();
         AtomicBoolean swapped = new AtomicBoolean();
         proxy.observe(
             (client, request) -> {
@@ -78,13 +75,12 @@ class DdlAmidALookTest {
                 return;
               } else if (swapped.get()) {
                 LockSupport.parkNanos(DELAY.toNanos());
-              } else if (request.contains(FOR_A_COMMIT) && !doubted.getAndSet(true)) {
-                // This makes the look ask for the outline of that one table.
-                source.execute("GRANT SELECT ON holds TO PUBLIC");
-              } else if (doubted.get()
-                  && (request.contains(oid) || request.contains(binaryOid))
-                  && reread.getAndSet(true)) {
-                // The first request that names it is for its version, and comes before the listing.
+              } else if (request.contains(NOTE) && !doubted.getAndSet(true)) {
+                // The next look is for a commit, so what it closes goes out at once. It asks for
+                // the outline of that one table.
+                source.execute(
+                    "BEGIN; INSERT INTO other VALUES (4); GRANT SELECT ON holds TO PUBLIC; COMMIT");
+              } else if (doubted.get() && (request.contains(oid) || request.contains(binaryOid))) {
                 source.execute(
                     UNREPORTED.formatted("ALTER TABLE holds RENAME TO former; " + takeName));
                 swapped.set(true);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -22,6 +23,7 @@ final class RewritingProxy implements AutoCloseable {
   private final Map<String, String> replacements = new ConcurrentHashMap<>();
   private volatile BiConsumer<Integer, String> observer = (client, request) -> {};
   private volatile Duration answerPause = Duration.ZERO;
+  private volatile UnaryOperator<String> answerFilter = UnaryOperator.identity();
 
   RewritingProxy(int serverPort) throws IOException {
     listener = new ServerSocket(scratch.reservePorts(), 50, InetAddress.getLoopbackAddress());
@@ -34,6 +36,11 @@ final class RewritingProxy implements AutoCloseable {
 
   void replace(String text, String replacement) {
     replacements.put(text, replacement);
+  }
+
+  /** Takes the place of the last such replacement. */
+  void replaceInAnswers(String text, String replacement) {
+    answerFilter = answer -> answer.replace(text, replacement);
   }
 
   /** The observer gets the client's port and each request, which waits until it returns. */
@@ -50,7 +57,7 @@ final class RewritingProxy implements AutoCloseable {
     if (answer.length() > 32 << 10) {
       Uninterruptibles.sleepUninterruptibly(answerPause);
     }
-    return answer;
+    return answerFilter.apply(answer);
   }
 
   void stopReplacing(String text) {
@@ -96,8 +103,8 @@ final class RewritingProxy implements AutoCloseable {
         String piece = filter.apply(new String(buffer, 0, count, ISO_8859_1));
         to.getOutputStream().write(piece.getBytes(ISO_8859_1));
       }
-    } catch (IOException e) {
-      // One side has closed its connection.
+    } catch (IOException | UncheckedIOException e) {
+      // One side has closed its connection, or the observer has.
     }
   }
 

@@ -20,6 +20,7 @@ import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.NewQueues;
 import tidemark.core.capture.Receipt;
 import tidemark.core.controller.Pause;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Router;
@@ -565,6 +566,7 @@ public final class ClusterBootstrap {
               Optional.empty(),
               WalFingerprint.KnownCommit.at(released),
               new TimedLsn(released, 0),
+              CommitDigest.NONE,
               ReceivedWal.ask(scope, config, earlier),
               false);
       Source.Wal wal = source.wal(scope, earlier.slot());

@@ -53,6 +53,7 @@ public final class ReceivedWal {
         extents.stream().map(ReceivedWalExtent::loaded).reduce(Lsn.ZERO, Lsn::max),
         new TimedLsn(
             extents.stream().map(each -> each.resolved().lsn()).reduce(Lsn.ZERO, Lsn::max),
-            extents.stream().mapToLong(each -> each.resolved().micros()).max().orElse(0)));
+            extents.stream().mapToLong(each -> each.resolved().micros()).max().orElse(0)),
+        extents.stream().map(ReceivedWalExtent::unnoted).toList());
   }
 }

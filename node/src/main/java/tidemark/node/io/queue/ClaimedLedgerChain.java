@@ -6,6 +6,7 @@ import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueOffset;
@@ -18,9 +19,9 @@ final class ClaimedLedgerChain {
   static final String FOLDER = Znodes.QUEUES;
 
   /** Where a queue ends, and whether that is outside any body that spans frames. */
-  record End(QueueOffset offset, boolean atBoundary) {
+  record End(QueueOffset offset, boolean atBoundary, CommitDigest unnoted) {
     static End after(Frame frame) {
-      return new End(frame.end(), !frame.continues());
+      return new End(frame.end(), !frame.continues(), frame.unnoted());
     }
   }
 
@@ -58,7 +59,7 @@ final class ClaimedLedgerChain {
     try (LedgerHandle ledger = ledgers.fence(last.ledger())) {
       long entry = ledger.getLastAddConfirmed();
       if (entry < 0) {
-        return Optional.of(new End(last.start(), last.atBoundary()));
+        return Optional.of(new End(last.start(), last.atBoundary(), last.unnoted()));
       }
       Frame frame = Frame.decode(ledger.readEntries(entry, entry).nextElement().getEntry());
       if (frame.queue() != queue || frame.start().frames() != last.start().frames() + entry) {
@@ -76,7 +77,7 @@ final class ClaimedLedgerChain {
   }
 
   synchronized LedgerChain.Segment extend(long ledger, End start) throws Exception {
-    store(chain.plus(ledger, start.offset(), start.atBoundary()));
+    store(chain.plus(ledger, start.offset(), start.atBoundary(), start.unnoted()));
     return chain.last().orElseThrow();
   }
 

@@ -2,8 +2,10 @@ package tidemark.node.io.queue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 
@@ -22,8 +24,14 @@ record LedgerChain(long attempt, List<Segment> segments, List<Long> dropped) {
    * @param number one more than that of the segment before it
    * @param atBoundary whether {@code start} is outside any body that spans frames. Only the frame
    *     before it says so, and that may be trimmed
+   * @param unnoted the digest of that frame
    */
-  record Segment(long number, long ledger, QueueOffset start, boolean atBoundary) {
+  record Segment(
+      long number, long ledger, QueueOffset start, boolean atBoundary, CommitDigest unnoted) {
+    Segment {
+      unnoted = Objects.requireNonNullElse(unnoted, CommitDigest.NONE);
+    }
+
     QueueEnd.Segment summary() {
       return new QueueEnd.Segment(number, ledger, start.frames());
     }
@@ -38,10 +46,10 @@ record LedgerChain(long attempt, List<Segment> segments, List<Long> dropped) {
   }
 
   /** Adds a ledger. It takes the place of the last one if that has no frame that counts. */
-  LedgerChain plus(long ledger, QueueOffset start, boolean atBoundary) {
+  LedgerChain plus(long ledger, QueueOffset start, boolean atBoundary, CommitDigest unnoted) {
     List<Segment> longer = new ArrayList<>(segments);
     longer.removeIf(segment -> segment.start().frames() == start.frames());
-    longer.add(new Segment(lastNumber() + 1, ledger, start, atBoundary));
+    longer.add(new Segment(lastNumber() + 1, ledger, start, atBoundary, unnoted));
     return keeping(longer);
   }
 

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueEnd;
@@ -88,6 +89,7 @@ public final class QueueWriter implements AutoCloseable {
   private Optional<LedgerWriter> next = Optional.empty();
   private volatile boolean nextAtBoundary;
   private volatile QueueEnd.Segment segment;
+  private volatile CommitDigest unnoted;
   private long nodeChangesSeen;
   private long mayUseReserveNanos = System.nanoTime();
   private boolean rolling;
@@ -100,8 +102,11 @@ public final class QueueWriter implements AutoCloseable {
     this.rolloverBytes = rolloverBytes;
     chain = new ClaimedLedgerChain(shared.ledgers(), queue, shared.attempt());
     ClaimedLedgerChain.End end =
-        chain.fence(queue).orElse(new ClaimedLedgerChain.End(QueueOffset.start(start), true));
+        chain
+            .fence(queue)
+            .orElse(new ClaimedLedgerChain.End(QueueOffset.start(start), true, CommitDigest.NONE));
     durable = end.offset();
+    unnoted = end.unnoted();
     atBoundary = end.atBoundary();
     shared.furthest().accumulateAndGet(durable.watermark(), TimedLsn::max);
     unsent = new UnsentFrames(shared.spillArea());
@@ -121,6 +126,11 @@ public final class QueueWriter implements AutoCloseable {
 
   public synchronized QueueOffset end() {
     return durable;
+  }
+
+  /** That of the last durable frame. */
+  public CommitDigest unnoted() {
+    return unnoted;
   }
 
   public QueueEnd.Segment segment() {
@@ -244,6 +254,7 @@ public final class QueueWriter implements AutoCloseable {
     while (durable.frames() < written) {
       Frame frame = unacknowledged.removeFirst();
       durable = frame.end();
+      unnoted = frame.unnoted();
       atBoundary = !frame.continues();
       waitingSinceNanos = System.nanoTime();
       failure = "";
@@ -281,7 +292,8 @@ public final class QueueWriter implements AutoCloseable {
   private void changeLedgers() {
     try {
       LedgerWriter writer = nextWriter();
-      ClaimedLedgerChain.End start = new ClaimedLedgerChain.End(writer.start(), nextAtBoundary);
+      ClaimedLedgerChain.End start =
+          new ClaimedLedgerChain.End(writer.start(), nextAtBoundary, unnoted());
       switchTo(writer, chain.extend(writer.ledger(), start)).ifPresent(LedgerWriter::release);
     } catch (LeadershipLostException e) {
       shared.ended().accept(e);

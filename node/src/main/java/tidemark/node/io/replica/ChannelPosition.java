@@ -3,6 +3,7 @@ package tidemark.node.io.replica;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -42,7 +43,8 @@ public record ChannelPosition(
             row.getLong("ordinal"),
             row.getLong("digest"),
             timedLsn(row, "resolved"),
-            cursor));
+            cursor,
+            unnoted(row)));
   }
 
   /** In the order of the table's columns. */
@@ -65,7 +67,17 @@ public record ChannelPosition(
         cursor.passed(),
         cursor.attempt(),
         progress.digest(),
-        cursor.passedDigest());
+        cursor.passedDigest(),
+        progress.unnoted().after().bits(),
+        progress.unnoted().upTo().bits(),
+        progress.unnoted().sum());
+  }
+
+  static CommitDigest unnoted(ResultSet row) throws SQLException {
+    return new CommitDigest(
+        new Lsn(row.getLong("unnoted_after")),
+        new Lsn(row.getLong("unnoted_up_to")),
+        row.getLong("unnoted_sum"));
   }
 
   private static TimedLsn timedLsn(ResultSet row, String name) throws SQLException {

@@ -3,6 +3,7 @@ package tidemark.node.io.replica;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.postgres.Session;
@@ -15,17 +16,22 @@ import tidemark.node.base.postgres.Session;
  * @param loaded the furthest commit or snapshot whose rows any channel has
  * @param resolved the highest LSN below which any channel expects nothing more, with the latest
  *     time that the copy knows
+ * @param unnoted the furthest that any channel has
  */
-public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest, Lsn loaded, TimedLsn resolved) {
+public record ReceivedWalExtent(
+    TimedLsn lastCommit, Lsn furthest, Lsn loaded, TimedLsn resolved, CommitDigest unnoted) {
   private static final String QUERY =
       """
       SELECT coalesce(last.applied_lsn, 0), coalesce(last.applied_micros, 0),
              greatest(collected, c.lsn, c.durable_lsn, channels.applied, channels.resolved), channels.applied,
-             greatest(c.lsn, c.durable_lsn, channels.resolved), greatest(c.micros, c.durable_micros, channels.micros)
+             greatest(c.lsn, c.durable_lsn, channels.resolved), greatest(c.micros, c.durable_micros, channels.micros),
+             digest.*
       FROM tidemark_data.setup CROSS JOIN tidemark_data.shard CROSS JOIN tidemark.consistent c CROSS JOIN (
         SELECT max(applied_lsn), max(resolved_lsn), max(greatest(applied_micros, resolved_micros))
         FROM tidemark_data.channel) channels(applied, resolved, micros) LEFT JOIN (
-        SELECT * FROM tidemark_data.channel WHERE applied_micros > 0 ORDER BY applied_lsn DESC LIMIT 1) last ON true
+        SELECT * FROM tidemark_data.channel WHERE applied_micros > 0 ORDER BY applied_lsn DESC LIMIT 1) last ON true LEFT JOIN (
+        SELECT unnoted_after, unnoted_up_to, unnoted_sum FROM tidemark_data.channel
+        ORDER BY 2 DESC NULLS LAST, 1 DESC LIMIT 1) digest ON true
       WHERE id = ? AND setup IS NOT NULL
       """;
 
@@ -41,7 +47,8 @@ public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest, Lsn loaded, T
                     Session.timedLsn(row),
                     new Lsn(row.getLong(3)),
                     new Lsn(row.getLong(4)),
-                    new TimedLsn(new Lsn(row.getLong(5)), row.getLong(6))),
+                    new TimedLsn(new Lsn(row.getLong(5)), row.getLong(6)),
+                    ChannelPosition.unnoted(row)),
             replicator);
   }
 }

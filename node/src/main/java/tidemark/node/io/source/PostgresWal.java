@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.capture.Admissions;
+import tidemark.core.capture.DigestCheck;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.SourceEncoding;
@@ -89,6 +90,11 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
+  public Lsn notedCommits() {
+    return flushed;
+  }
+
+  @Override
   public Lsn readAtMost() {
     return flushed.min(readLimit);
   }
@@ -163,13 +169,21 @@ final class PostgresWal implements Source.Wal {
     }
     Lsn lastCommit =
         fingerprint.noted().commit().micros() == 0 ? Lsn.ZERO : fingerprint.noted().commit().lsn();
-    if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastKnownLsn())) {
-      Lsn from = released.max(fingerprint.noted().after().min(resume));
-      lastCommit = lastCommit.max(reread(fingerprint, from, resume));
+    SourceNotes notes = new SourceNotes(session, slot);
+    Lsn note = notes.read(Note.COMMIT_LIMIT);
+    DigestCheck digests = new DigestCheck(note, flushed, fingerprint.digests());
+    Lsn known = released.max(fingerprint.noted().after().min(digests.start()));
+    if (!known.covers(fingerprint.lastKnownLsn().max(digests.end()))) {
+      Lsn from = released.max(known.min(resume));
+      lastCommit = lastCommit.max(reread(fingerprint, digests, from, resume));
+    }
+    if (!note.covers(digests.proven())) {
+      LOG.info(
+          "the source has no note of the commits after {}, but gives their digest again", note);
+      notes.raise(Note.COMMIT_LIMIT, digests.proven());
     }
     // A standby that had all that was read may yet have lacked the last notes.
     promoted = !read.equals(timelines.current());
-    SourceNotes notes = new SourceNotes(session, slot);
     if (promoted) {
       limits =
           new Admissions.Limits(
@@ -212,13 +226,13 @@ final class PostgresWal implements Source.Wal {
   }
 
   /** See {@link WalRereader#check}. */
-  private Lsn reread(WalFingerprint fingerprint, Lsn from, Lsn resume)
+  private Lsn reread(WalFingerprint fingerprint, DigestCheck digests, Lsn from, Lsn resume)
       throws IOException, SQLException {
     Scope rereading = scope.own(new Scope());
     Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
     WalRereader again = new WalRereader(stream, from.max(PostgresSource.released(session, slot)));
-    Lsn lastCommit = again.check(fingerprint);
+    Lsn lastCommit = again.check(fingerprint, digests);
     commitsReread = again.takeCommits();
     if (again.rewindTo(resume)) {
       reread = Optional.of(again);

@@ -99,7 +99,7 @@ public final class SchemaProbe {
   /** Always the same. */
   public SourceLook look() throws SQLException {
     if (look.isEmpty()) {
-      look = Optional.of(new SourceLook(session, catalog));
+      look = Optional.of(new SourceLook(session, catalog, objectsSchema));
     }
     return look.get();
   }
@@ -109,9 +109,8 @@ public final class SchemaProbe {
     return session.text("SELECT pg_postmaster_start_time()");
   }
 
-  /** See {@link SourceNotes#noteCommits}. */
-  public Lsn allowCommits(Lsn earlier) throws SQLException {
-    return notes.noteCommits(earlier);
+  public SourceNotes notes() {
+    return notes;
   }
 
   /** See {@link SourceCatalog#recentlyChanged}. */

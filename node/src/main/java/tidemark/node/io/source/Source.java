@@ -115,6 +115,11 @@ public interface Source {
     /** No capture has passed on anything above this LSN. Known after {@link #checkContinues}. */
     Lsn readAtMost();
 
+    /** The source's disk has a note of the commits up to here, once {@link #from} has returned. */
+    default Lsn notedCommits() {
+      return Lsn.MAX;
+    }
+
     /** As they stood before {@link #checkContinues}, which has to have passed. */
     default Optional<Admissions.Limits> limits() {
       return Optional.empty();

@@ -21,18 +21,32 @@ public final class SourceLook {
   private final Session session;
   private final CatalogTripwire tripwire;
   private final SequenceLook sequences;
+  private Lsn notedCommits = Lsn.ZERO;
 
-  SourceLook(Session session, SourceCatalog catalog) throws SQLException {
+  SourceLook(Session session, SourceCatalog catalog, String objectsSchema) throws SQLException {
     this.session = session;
     // A worker has a cache of its own.
-    session.execute("SET max_parallel_workers_per_gather = 0; SET jit = off");
+    session.execute("SET max_parallel_workers_per_gather = 0");
     tripwire = new CatalogTripwire(session, catalog);
-    sequences = new SequenceLook(session, tripwire.query(), tripwire::note);
+    sequences =
+        new SequenceLook(
+            session,
+            "SELECT *, pg_sequence_last_value(to_regclass('%s_notes.commit_limit')) AS note FROM (%s) tripwire"
+                .formatted(objectsSchema, tripwire.query()),
+            row -> {
+              tripwire.note(row);
+              notedCommits = new Lsn(row.getLong("note"));
+            });
   }
 
   /** Where the WAL ends, and where the sequences stand after that. */
   public SequenceLook.Result take() throws SQLException {
     return sequences.take();
+  }
+
+  /** {@link SourceNotes.Note#COMMIT_LIMIT} at the last {@link #take}. */
+  public Lsn notedCommits() {
+    return notedCommits;
   }
 
   /** They have the DDL of all transactions that had finished at the last {@link #take}. */

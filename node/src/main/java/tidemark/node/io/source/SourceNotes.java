@@ -18,9 +18,9 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**
- * LSNs that Tidemark keeps on the source. Each is raised before what it announces is done, and
- * never falls. So they tell when Tidemark's own disks have gone back in time, and those tell when
- * the source has.
+ * LSNs that Tidemark keeps on the source. All but one are raised before what they announce is done,
+ * and none ever falls. So they tell when Tidemark's own disks have gone back in time, and those
+ * tell when the source has.
  */
 public final class SourceNotes {
   public enum Note {
@@ -28,8 +28,9 @@ public final class SourceNotes {
     READ_LIMIT,
 
     /**
-     * Capture has passed on no commit above this LSN. The WAL had reached it before it was noted,
-     * so an image of the source that lacks such a commit has a lower note.
+     * Capture has passed on no commit above this LSN, but for those of a digest. The WAL had
+     * reached it before it was noted, so an image of the source that lacks such a commit has a
+     * lower note.
      */
     COMMIT_LIMIT,
 
@@ -133,26 +134,31 @@ public final class SourceNotes {
     raise(note, lsn, Lsn.ZERO);
   }
 
+  /** The note is on the source's disk once the WAL is flushed up to {@code writtenAt}. */
+  public record Raised(Lsn note, Lsn writtenAt) {}
+
   /**
-   * Raises {@link Note#COMMIT_LIMIT} to where the WAL is flushed, in one round trip, and returns
-   * that LSN. A note that has fallen below {@code earlier} is left so, for the next connection's
-   * check to judge.
+   * Raises {@link Note#COMMIT_LIMIT} to where the WAL is flushed, in one round trip. A note that
+   * has fallen below {@code earlier} is left so, for the next connection's check to judge.
    */
-  Lsn noteCommits(Lsn earlier) throws SQLException {
-    if (earlier.equals(Lsn.ZERO)) {
-      checkSequences();
-    }
+  public Raised noteCommits(Lsn earlier, boolean flushes) throws SQLException {
     return call(
         Note.COMMIT_LIMIT,
-        "(?, lsn, ?), lsn FROM int8(pg_current_wal_flush_lsn() - '0/0') lsn",
+        "(?, lsn, ?), lsn, pg_current_wal_insert_lsn()::text, set_config('synchronous_commit', ?, true)"
+            + " FROM int8(pg_current_wal_flush_lsn() - '0/0') lsn",
         row -> {
-          if (row.getLong(1) < earlier.bits()) {
-            throw new SQLException("the source's note of commits has fallen", "08006");
-          }
-          return new Lsn(row.getLong(2));
+          checkNotFallen(new Lsn(row.getLong(1)), earlier);
+          return new Raised(new Lsn(row.getLong(2)), Lsn.parse(row.getString(3)));
         },
         Note.COMMIT_LIMIT.sequence(),
-        earlier.bits());
+        earlier.bits(),
+        flushes ? "local" : "off");
+  }
+
+  public static void checkNotFallen(Lsn found, Lsn earlier) throws SQLException {
+    if (!found.covers(earlier)) {
+      throw new SQLException("the source's note of commits has fallen", "08006");
+    }
   }
 
   /** Returns the note as it was, and leaves it so if that is below {@code expected}. */
@@ -175,7 +181,7 @@ public final class SourceNotes {
   }
 
   /** Calls {@code raise_note}; {@code rest} follows its name. */
-  private Lsn call(Note note, String rest, Session.RowReader<Lsn> reader, Object... parameters)
+  private <T> T call(Note note, String rest, Session.RowReader<T> reader, Object... parameters)
       throws SQLException {
     String call = "SELECT " + objectsSchema + ".raise_note" + rest;
     // A statement that waited on would keep its snapshot, and hold up the users' index builds.

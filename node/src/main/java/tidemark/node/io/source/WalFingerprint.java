@@ -1,6 +1,9 @@
 package tidemark.node.io.source;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
@@ -11,12 +14,14 @@ import tidemark.core.log.TimedLsn;
  * @param noted a commit that was in it, or where the queues began
  * @param queued the highest watermark of any queue. Its time is the one that {@link
  *     MonotonicCommitClock} gave.
+ * @param unnoted the digest of the last commits that the queues have
  * @param amidLargeTransaction whether the last reader probably stopped in one
  */
 public record WalFingerprint(
     Optional<Source.Incarnation> incarnation,
     KnownCommit noted,
     TimedLsn queued,
+    CommitDigest unnoted,
     Copies copies,
     boolean amidLargeTransaction) {
 
@@ -42,9 +47,15 @@ public record WalFingerprint(
    * @param loaded the furthest commit or snapshot whose rows they have
    * @param resolved they expect nothing more up to here. No commit between {@code loaded} and this
    *     LSN was later than its time.
+   * @param unnoted each one's digest of its last commits
    */
   public record Copies(
-      Lsn initialSyncLsn, TimedLsn lastCommit, Lsn furthest, Lsn loaded, TimedLsn resolved) {
+      Lsn initialSyncLsn,
+      TimedLsn lastCommit,
+      Lsn furthest,
+      Lsn loaded,
+      TimedLsn resolved,
+      List<CommitDigest> unnoted) {
     /**
      * Whether this commit, which has changes, cannot have been in the WAL that they have passed.
      * Whatever its own time, {@link MonotonicCommitClock} would have given it a later one than
@@ -55,6 +66,10 @@ public record WalFingerprint(
           && resolved.covers(commit)
           && Math.max(commit.micros(), lastCommit.micros() + 1) > resolved.micros();
     }
+  }
+
+  List<CommitDigest> digests() {
+    return Stream.concat(Stream.of(unnoted), copies.unnoted().stream()).toList();
   }
 
   /** Nothing above this has reached a queue or a copy. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.DigestCheck;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.Receipts;
 import tidemark.core.log.Lsn;
@@ -46,9 +47,9 @@ final class WalRereader implements Source.Stream {
 
   /**
    * Fails unless the commits match the fingerprint. Returns the last commit after the known one
-   * that capture would have passed on, or zero.
+   * that capture would have passed on, or zero. {@code digests} gets the events that it needs.
    */
-  Lsn check(WalFingerprint fingerprint) throws IOException, SQLException {
+  Lsn check(WalFingerprint fingerprint, DigestCheck digests) throws IOException, SQLException {
     TimedLsn noted = fingerprint.noted().commit();
     TimedLsn copied = fingerprint.copies().lastCommit();
     boolean hasNoted = from.covers(noted.lsn()) || fingerprint.noted().after().equals(noted.lsn());
@@ -60,8 +61,10 @@ final class WalRereader implements Source.Stream {
     Optional<TimedLsn> unknown = Optional.empty();
     MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);
 
-    for (Lsn at = from; !at.covers(fingerprint.lastKnownLsn()); ) {
+    Lsn end = fingerprint.lastKnownLsn().max(digests.end());
+    for (Lsn at = from; !at.covers(end); ) {
       WalEvent event = readAndKeep();
+      digests.observe(event);
       WalEvent seen = commitClock.observe(event);
       if (event instanceof WalEvent.Commit each) {
         TimedLsn commit = each.commit();

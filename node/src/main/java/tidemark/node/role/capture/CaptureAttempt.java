@@ -21,6 +21,7 @@ import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.HeldEvents;
 import tidemark.core.capture.SpilledTexts;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
@@ -89,6 +90,7 @@ final class CaptureAttempt {
   private final CaptureLoop captureLoop;
   private final FramePush framePush;
   private final TimedLsn highestWatermark;
+  private final CommitDigest unnoted;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
   record Resources(
@@ -122,13 +124,15 @@ final class CaptureAttempt {
     highestWatermark =
         ends.stream().map(QueueOffset::watermark).reduce(TimedLsn.ZERO, TimedLsn::max);
 
+    unnoted =
+        writers.stream().map(QueueWriter::unnoted).reduce(CommitDigest.NONE, CommitDigest::orLater);
     ChannelWatermarks watermarks = recoverWatermarks(ends);
     LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
     Capture capture =
         newCapture(
             config,
             schemaHistory,
-            new Capture.Recovered(number, ends, watermarks),
+            new Capture.Recovered(number, ends, watermarks, unnoted),
             scope.own(new SpilledTextFile(spillArea)));
     earlyClosures.copyTo(capture.earlyClosures());
     Lsn vouched =
@@ -271,6 +275,11 @@ final class CaptureAttempt {
   /** The fencing token that its frames carry. */
   long number() {
     return number;
+  }
+
+  /** See {@link Capture.Recovered#unnoted}. */
+  CommitDigest unnoted() {
+    return unnoted;
   }
 
   /** The highest watermark of any queue when this attempt took the queues over. */

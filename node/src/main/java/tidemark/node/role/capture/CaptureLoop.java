@@ -12,6 +12,7 @@ import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.HeldEvents;
 import tidemark.core.capture.LookSchedule;
 import tidemark.core.capture.ResyncPiece;
+import tidemark.core.capture.UnnotedCommits;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.ddl.UnreportedDdl;
@@ -151,10 +152,10 @@ final class CaptureLoop {
 
   /**
    * Returns once events wait for a look, and that is due. The catalog then stays as it is until
-   * {@link #vouch}.
+   * {@link #vouch}. Returns that nothing is needed if no commit waits after the timeout.
    */
-  HeldEvents.Need awaitLook(LookSchedule schedule) throws InterruptedException {
-    while (true) {
+  HeldEvents.Need awaitLook(LookSchedule schedule, long timeoutNanos) throws InterruptedException {
+    for (long began = System.nanoTime(); ; ) {
       HeldEvents.Need need;
       long nanos = HEARTBEAT_NANOS;
       synchronized (this) {
@@ -167,7 +168,11 @@ final class CaptureLoop {
         }
       }
       if (need == HeldEvents.Need.NOTHING || need == HeldEvents.Need.SETTLING) {
-        awaitsLook.await(nanos);
+        long waited = System.nanoTime() - began;
+        if (waited >= timeoutNanos) {
+          return HeldEvents.Need.NOTHING;
+        }
+        awaitsLook.await(Math.min(nanos, timeoutNanos - waited));
       } else {
         new Signal().await(nanos); // Further events change nothing. A sleep would be rounded up.
       }
@@ -177,6 +182,10 @@ final class CaptureLoop {
   synchronized void vouch(HeldEvents.Look look) {
     held.vouch(look);
     acknowledgements.signal().raise();
+  }
+
+  UnnotedCommits unnoted() {
+    return capture.unnoted();
   }
 
   synchronized Lsn earlyClosureCommit() {

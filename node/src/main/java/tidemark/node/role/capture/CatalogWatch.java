@@ -41,6 +41,7 @@ import tidemark.node.io.sequence.SequenceLook;
 import tidemark.node.io.source.SchemaProbe;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceLook;
+import tidemark.node.io.source.SourceNotes;
 
 /**
  * Vouches for the events that capture {@linkplain HeldEvents holds}, by a quick look at the
@@ -120,8 +121,6 @@ final class CatalogWatch {
   /** See {@link UnreportedDdl#harmlessDrops}. */
   private Set<Integer> harmlessDrops = Set.of();
 
-  private Lsn commitLimit = Lsn.ZERO;
-
   CatalogWatch(
       Source source,
       Source.Slot slot,
@@ -155,39 +154,40 @@ final class CatalogWatch {
         .get()
         .filter(it -> it.slot().equals(slot.name()) && it.sourceStart().equals(sourceStart))
         .ifPresent(it -> captureLoop.vouch(Look.upTo(it.end(), it.snapshot()::sees)));
+    CommitNoter noter = new CommitNoter(probe.get().notes(), captureLoop.unnoted());
     while (true) {
-      Need need = captureLoop.awaitLook(schedule);
+      Need need = captureLoop.awaitLook(schedule, noter.nanosUntilFlush());
       try {
-        look(probe.get(), need);
+        if (need == Need.NOTHING) {
+          noter.flush();
+        } else {
+          look(probe.get(), need, noter);
+        }
       } catch (SQLException e) {
         if (!Database.isLockWait(e)) {
           throw e;
         }
+        probe.get().notes().read(SourceNotes.Note.COMMIT_LIMIT); // It says if the lock is on that.
         WARNINGS.warn("capture waits for a lock on the source's system catalogs");
         TimeUnit.NANOSECONDS.sleep(LookSchedule.LONGEST_PAUSE_NANOS);
       }
     }
   }
 
-  private void look(SchemaProbe probe, Need need) throws Exception {
+  private void look(SchemaProbe probe, Need need, CommitNoter noter) throws Exception {
     SourceLook look = probe.look();
     long began = System.nanoTime();
     long heldNanos = heldFor(began);
-    Lsn settled = Lsn.ZERO;
-    if (need == Need.SETTLING) {
-      settled = look.settle(settledWal, began);
-    } else if (awaited.filter(held -> !commitLimit.covers(held.commit().lsn())).isPresent()) {
-      commitLimit = probe.allowCommits(commitLimit);
-    }
-    long noted = System.nanoTime();
+    Lsn settled = need == Need.SETTLING ? look.settle(settledWal, began) : Lsn.ZERO;
     SequenceLook.Result sequences = look.take();
     Lsn flushed = sequences.flushed();
+    noter.saw(flushed, look.notedCommits());
     XidSnapshot snapshot = sequences.snapshot();
     Set<Integer> plain = heldNanos >= INVISIBLE_NANOS ? look.plainWriters() : Set.of();
     Catalog catalog = captureLoop.catalog();
     QuickVersions versions =
         need == Need.SCAN || hasParentWithoutColumns ? look.scanVersions() : look.versions();
-    long took = System.nanoTime() - noted;
+    long took = System.nanoTime() - began;
 
     Lsn scannedBefore = scannedUpTo;
     Lsn marked = sequenceMarker.mark(sequences, (at, marks) -> addEarly(probe, at, marks));
@@ -199,12 +199,15 @@ final class CatalogWatch {
       scannedBacklog.set(
           Optional.of(new ScannedBacklog(slot.name(), probe.sourceStart(), vouched, snapshot)));
     }
-    captureLoop.vouch(
-        need == Need.SETTLING
-            ? new Look(vouched, xid -> false, false, settled, plain) // No commit has a note.
-            : new Look(
-                vouched.min(commitLimit), snapshot::sees, look.hasScanned(), settled, plain));
     schedule.looked(took, heldNanos, System.nanoTime());
+    // Each note is WAL, which would call for the next look. So there is none unless a commit
+    // passes.
+    if (awaited.filter(held -> snapshot.sees(held.xid()) || plain.contains(held.xid())).isEmpty()) {
+      captureLoop.vouch(new Look(vouched, xid -> false, false, settled, Set.of()));
+    } else {
+      Look result = new Look(vouched, snapshot::sees, look.hasScanned(), settled, plain);
+      noter.note(captureLoop.read(), vouched, () -> captureLoop.vouch(result));
+    }
   }
 
   /** A commit that waits for a synchronous standby is held for as long as that is down. */

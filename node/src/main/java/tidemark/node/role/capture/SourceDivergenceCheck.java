@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.Admissions;
 import tidemark.core.capture.Receipts;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
@@ -63,6 +64,7 @@ final class SourceDivergenceCheck {
   private final long attemptNumber;
   private final TimedLsn resume;
   private final TimedLsn queued;
+  private final CommitDigest unnoted;
   private final MonotonicCommitClock commitClock;
   private final ReleaseLimit releaseLimit = new ReleaseLimit();
   private final SingleWalsenderHint hint = new SingleWalsenderHint();
@@ -98,6 +100,7 @@ final class SourceDivergenceCheck {
     attemptNumber = attempt.number();
     resume = captureLoop.lowestWatermark();
     queued = attempt.highestWatermark();
+    unnoted = attempt.unnoted();
     lastVerified = VerifiedSourceRecord.read(zooKeeper);
     commitClock = new MonotonicCommitClock(resume);
     receipts =
@@ -127,7 +130,8 @@ final class SourceDivergenceCheck {
         ask ? ReceivedWal.ask(scope, config, setup) : ReceivedWal.unknown(setup);
     try {
       wal.checkContinues(
-          new WalFingerprint(before, knownCommit(), queued, copies, amidLargeTransaction()),
+          new WalFingerprint(
+              before, knownCommit(), queued, unnoted, copies, amidLargeTransaction()),
           resume.lsn());
     } catch (ProblemException e) {
       if (!(e instanceof SourceNotes.LockedException)) {

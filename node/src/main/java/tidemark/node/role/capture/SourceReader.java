@@ -117,7 +117,9 @@ final class SourceReader {
       captureLoop.setFloor(wal.readAtMost());
       transcoder =
           new RowTranscoder(wal.encoding(), at -> RowLimits.largestRowBytes(rowLimits.heapAt(at)));
-      return wal.from(captureLoop.read());
+      Source.Stream stream = wal.from(captureLoop.read());
+      captureLoop.unnoted().noted(wal.notedCommits());
+      return stream;
     } catch (ConfigException e) {
       throw e.asRetryable();
     } catch (SQLException e) {
@@ -164,6 +166,7 @@ final class SourceReader {
   /** Returns whether reading may go on at once. */
   private boolean feed(SourceEvent received, Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
+    captureLoop.unnoted().observe(received.event());
     WalEvent event = divergenceCheck.observe(transcoder.convert(received));
     if (event instanceof WalEvent.Commit commit) {
       watch.allowReading(commit.commit().lsn());
@@ -236,7 +239,11 @@ final class SourceReader {
     long now = System.nanoTime();
     if (now - lastReleaseNanos > RELEASE_NANOS) {
       lastReleaseNanos = now;
-      Lsn gate = divergenceCheck.releasable(captureLoop.lowestWatermark()).min(watch.confirmable());
+      Lsn gate =
+          divergenceCheck
+              .releasable(captureLoop.lowestWatermark())
+              .min(captureLoop.unnoted().releasable())
+              .min(watch.confirmable());
       Lsn consistent = captureLoop.durable().consistent();
       Lsn released = walRelease.advance(gate, consistent, watch.spareWalBytes());
       if (!consistent.covers(released)) {

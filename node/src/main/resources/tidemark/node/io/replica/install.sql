@@ -137,7 +137,7 @@ CREATE TABLE tidemark_data.channel (
   channel int, epoch int8, commits int8,
   applied_lsn int8, applied_micros int8, ordinal int8, resolved_lsn int8, resolved_micros int8,
   frames int8, bytes int8, watermark_lsn int8, watermark_micros int8, item int, passed int8, attempt int8,
-  digest int8, passed_digest int8,
+  digest int8, passed_digest int8, unnoted_after int8, unnoted_up_to int8, unnoted_sum int8,
   PRIMARY KEY (channel, applied_lsn, commits)
 ) WITH (vacuum_truncate = off);
 
@@ -255,10 +255,12 @@ BEGIN
   UPDATE tidemark_data.channel c
     SET
       (commits, applied_lsn, applied_micros, ordinal, resolved_lsn, resolved_micros,
-       frames, bytes, watermark_lsn, watermark_micros, item, passed, attempt, digest, passed_digest)
+       frames, bytes, watermark_lsn, watermark_micros, item, passed, attempt, digest, passed_digest,
+       unnoted_after, unnoted_up_to, unnoted_sum)
         = (
           n.commits, n.applied_lsn, n.applied_micros, n.ordinal, n.resolved_lsn, n.resolved_micros,
-          n.frames, n.bytes, n.watermark_lsn, n.watermark_micros, n.item, n.passed, n.attempt, n.digest, n.passed_digest)
+          n.frames, n.bytes, n.watermark_lsn, n.watermark_micros, n.item, n.passed, n.attempt, n.digest, n.passed_digest,
+          n.unnoted_after, n.unnoted_up_to, n.unnoted_sum)
   FROM unnest(progress::tidemark_data.channel[]) WITH ORDINALITY n,
     LATERAL (
       SELECT ctid AS tid FROM tidemark_data.channel

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 
@@ -11,7 +12,10 @@ class LedgerChainTest {
   @Test
   void aLedgerThatLeavesTheChainIsRememberedUntilItIsDeleted() {
     LedgerChain chain =
-        LedgerChain.EMPTY.plus(10, at(0), true).plus(11, at(5), true).plus(12, at(5), true);
+        LedgerChain.EMPTY
+            .plus(10, at(0), true, CommitDigest.NONE)
+            .plus(11, at(5), true, CommitDigest.NONE)
+            .plus(12, at(5), true, CommitDigest.NONE);
     assertThat(chain.dropped()).as("the empty ledger was replaced").containsExactly(11L);
 
     LedgerChain trimmed = chain.trimmed(end -> true);

@@ -3,6 +3,7 @@ package tidemark.node.io.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.QueueEnd.Segment;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -29,10 +30,10 @@ class UnreadSegmentsTest {
 
     route.complete(
         LedgerChain.EMPTY
-            .plus(10, at(0), true)
-            .plus(20, at(4), true)
-            .plus(30, at(9), true)
-            .plus(40, at(12), true));
+            .plus(10, at(0), true, CommitDigest.NONE)
+            .plus(20, at(4), true, CommitDigest.NONE)
+            .plus(30, at(9), true, CommitDigest.NONE)
+            .plus(40, at(12), true, CommitDigest.NONE));
 
     assertThat(route.moveTo(5).map(Segment::ledger)).contains(20L);
     assertThat(route.moveTo(13).map(Segment::ledger)).as("40 was not announced").contains(30L);

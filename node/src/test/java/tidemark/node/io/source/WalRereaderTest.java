@@ -8,12 +8,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import tidemark.core.capture.DigestCheck;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.SourceEncoding;
 import tidemark.core.source.WalEvent;
 
 class WalRereaderTest {
+  private static final DigestCheck NO_DIGESTS = new DigestCheck(Lsn.MAX, Lsn.MAX, List.of());
   private static final Lsn START = new Lsn(1);
   private static final int KEEPALIVE_BYTES = 18;
   private static final long EPOCH_2000 = 946_684_800_000_000L;
@@ -57,8 +60,11 @@ class WalRereaderTest {
             Optional.empty(),
             WalFingerprint.KnownCommit.at(START),
             new TimedLsn(new Lsn(end), 0),
-            new WalFingerprint.Copies(START, TimedLsn.ZERO, Lsn.ZERO, Lsn.ZERO, TimedLsn.ZERO),
-            false));
+            CommitDigest.NONE,
+            new WalFingerprint.Copies(
+                START, TimedLsn.ZERO, Lsn.ZERO, Lsn.ZERO, TimedLsn.ZERO, List.of()),
+            false),
+        NO_DIGESTS);
     return rereader;
   }
 
@@ -103,9 +109,11 @@ class WalRereaderTest {
                 Optional.empty(),
                 WalFingerprint.KnownCommit.at(START),
                 new TimedLsn(START, 0),
+                CommitDigest.NONE,
                 new WalFingerprint.Copies(
-                    START, lastCommit, resolved.lsn(), lastCommit.lsn(), resolved),
-                false));
+                    START, lastCommit, resolved.lsn(), lastCommit.lsn(), resolved, List.of()),
+                false),
+            NO_DIGESTS);
   }
 
   /** A transaction that truncates one table. */

@@ -1,0 +1,102 @@
+package tidemark.core.capture;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import tidemark.core.source.WalEvent;
+
+/**
+ * Gives each commit a hash of its LSN, its time and its changes. It is the same whichever decoder
+ * sends the transaction, and whether or not that is streamed before its commit.
+ */
+final class CommitHasher {
+  /**
+   * A transaction's older savepoints count as released. If one is rolled back after all, the hash
+   * may not come out the same again, and then proves nothing.
+   */
+  private static final int MOST_SAVEPOINTS = 1024;
+
+  /** A multiplier that spreads bits: 2^64 over the golden ratio. */
+  private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  /** The hashes of one transaction's changes, added up. */
+  private static final class Sums {
+    private final NavigableMap<Integer, Long> bySavepoint = new TreeMap<>();
+    private long rest;
+
+    void add(int savepoint, long hash) {
+      if (savepoint == 0) {
+        rest += hash;
+        return;
+      }
+      bySavepoint.merge(savepoint, hash, Long::sum);
+      if (bySavepoint.size() > MOST_SAVEPOINTS) {
+        rest += bySavepoint.pollFirstEntry().getValue();
+      }
+    }
+
+    long total() {
+      long total = rest;
+      for (long sum : bySavepoint.values()) {
+        total += sum;
+      }
+      return total;
+    }
+  }
+
+  private final Map<Integer, Sums> open = new HashMap<>();
+  private final CRC32C checksum = new CRC32C();
+
+  /** Takes events as the stream gives them. Returns zero unless this commits a change. */
+  long observe(WalEvent event) {
+    if (event instanceof WalEvent.Row row) {
+      add(row.context(), hash(row));
+    } else if (event instanceof WalEvent.Commit commit) {
+      Sums sums = open.remove(commit.xid());
+      long total = sums == null ? 0 : sums.total();
+      return total == 0
+          ? 0
+          : mix(mix(total, commit.commit().lsn().bits()), commit.commit().micros());
+    } else if (event instanceof WalEvent.Truncate truncate) {
+      truncate.tables().forEach(table -> add(truncate.context(), mix('T', table)));
+    } else if (event instanceof WalEvent.LogicalMessage message) {
+      add(message.origin(), mix('M', message.content().hashCode()));
+    } else if (event instanceof WalEvent.Undecodable row) {
+      add(row.context(), mix('X', row.table()));
+    } else if (event instanceof WalEvent.Abort abort) {
+      rollBack(abort.context());
+    }
+    return 0;
+  }
+
+  private void add(WalEvent.Context context, long hash) {
+    open.computeIfAbsent(context.xid(), xid -> new Sums()).add(context.savepoint(), hash);
+  }
+
+  private void rollBack(WalEvent.Context context) {
+    if (context.savepoint() == 0) {
+      open.remove(context.xid());
+    } else if (open.containsKey(context.xid())) {
+      open.get(context.xid()).bySavepoint.tailMap(context.savepoint()).clear();
+    }
+  }
+
+  private long hash(WalEvent.Row row) {
+    checksum.reset();
+    row.row().addTo(checksum);
+    long kind = row instanceof WalEvent.Insert ? 'I' : 'D';
+    if (row instanceof WalEvent.Update update) {
+      update.before().ifPresent(before -> before.addTo(checksum));
+      kind = update.at().bits(); // A sum would not show the order of two updates.
+    }
+    return mix(kind, checksum.getValue() | ((long) row.table() << Integer.SIZE));
+  }
+
+  private static long mix(long one, long other) {
+    long mixed = (one * ODD + other) * ODD;
+    mixed = (mixed ^ (mixed >>> Integer.SIZE)) * ODD;
+    return mixed ^ (mixed >>> Integer.SIZE);
+  }
+}

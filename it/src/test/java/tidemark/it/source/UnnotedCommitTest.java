@@ -1,0 +1,107 @@
+package tidemark.it.source;
+
+import static tidemark.it.source.Sources.createSource;
+import static tidemark.it.source.Sources.restartAndAwait;
+import static tidemark.it.source.Sources.withoutDataDirectory;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+
+/** Capture is killed after it has passed a commit on, and before the source has a note of that. */
+class UnnotedCommitTest {
+  private static final String TABLE = "CREATE TABLE words (word text PRIMARY KEY)";
+
+  /** As a parameter, behind its length. */
+  private static final String NOTE = "\fcommit_limit";
+
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final String KEPT = "row-that-is-kept";
+  private static final String LOST = "row-that-is-lost";
+
+  /** The proxy stands for a history that the source has lost, with the same LSNs and times. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void theSourceIsFollowedOnlyIfItHasTheSameRows(boolean isLost, boolean queuesAreGone)
+      throws IOException {
+    try (Postgres server = Postgres.start();
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      Database source = createSource(server, TABLE);
+      Database replica = Servers.newDatabase();
+      String uri = source.uri().replace(":" + server.port(), ":" + proxy.port());
+      LocalCluster cluster = Replication.usual(LocalCluster.between(uri, replica)).start();
+      try (Replication replication = new Replication(source, replica, cluster)) {
+        replication.assertSameAfter("INSERT INTO words VALUES ('noted')");
+        proxy.replaceInAnswers(KEPT, isLost ? LOST : KEPT);
+        killAfterUnnotedCommit(replication, proxy);
+        proxy.replaceInAnswers(KEPT, KEPT);
+
+        String outcome = isLost ? "has lost WAL" : "gives their digest again";
+        if (queuesAreGone) {
+          withoutDataDirectory(replication, outcome);
+        } else {
+          restartAndAwait(replication, outcome);
+        }
+        if (isLost) {
+          replication.assertStoppedBecause("has lost WAL that Tidemark had already read");
+        } else {
+          replication.assertSameAfter("INSERT INTO words VALUES ('later')");
+        }
+      }
+    }
+  }
+
+  /** The note of an earlier commit can hold up the look for this one. Then it tries another. */
+  private static void killAfterUnnotedCommit(Replication replication, RewritingProxy proxy) {
+    for (int row = 1; ; row++) {
+      CompletableFuture<Boolean> isKilled = new CompletableFuture<>();
+      proxy.observe(
+          (client, request) -> {
+            if (request.contains(NOTE) && isKilled.join()) {
+              throw new UncheckedIOException(new IOException("the note is lost"));
+            }
+          });
+      try {
+        if (isPassedOnUnnoted(replication, row)) {
+          replication.run().kill();
+          isKilled.complete(true);
+          return;
+        }
+      } finally {
+        isKilled.complete(false);
+        proxy.observe((client, request) -> {});
+      }
+    }
+  }
+
+  private static boolean isPassedOnUnnoted(Replication replication, int row) {
+    Database source = replication.source();
+    String before = source.value("SELECT pg_current_wal_insert_lsn() - '0/0'");
+    source.execute(
+        "BEGIN; INSERT INTO words VALUES ('%s %d'); SAVEPOINT s; DELETE FROM words; ROLLBACK TO s; COMMIT"
+            .formatted(KEPT, row));
+    for (long began = System.nanoTime(); System.nanoTime() - began < PATIENCE.toNanos(); ) {
+      if (replication.replica().rows("TABLE words").size() > row) {
+        return !source
+            .rows(
+                "SELECT FROM pg_sequences WHERE sequencename = 'commit_limit' AND last_value <= "
+                    + before)
+            .isEmpty();
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    return false;
+  }
+}
