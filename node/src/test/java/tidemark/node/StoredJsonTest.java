@@ -35,6 +35,9 @@ class StoredJsonTest {
           Map.entry("/commit-gaps", "node.bootstrap.setup.CommitGaps"),
           Map.entry("/catalogs/", "node.bootstrap.setup.SchemaHistory$Delta"), // Or a Catalog.
           Map.entry("/early-closures", "node.bootstrap.setup.EarlyClosureRecord$Stored"),
+          Map.entry("/caught-up", NO_JSON),
+          Map.entry("/demotions", "core.election.Demotions"),
+          Map.entry("/response-times/", "core.election.NodeComparison$Report"),
           Map.entry("/epoch/", NO_JSON),
           Map.entry("/initial-sync", "node.bootstrap.setup.ClusterBootstrap$BegunSync"),
           Map.entry("/notes", "node.io.cluster.CaptureWarnings$Messages"),

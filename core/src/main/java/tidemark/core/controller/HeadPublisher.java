@@ -160,7 +160,7 @@ final class HeadPublisher {
       commitTimes.committed(head.getAsInt(), step.since(startedNanos));
     }
     if (answer instanceof HeadEvent.Failed failed) {
-      head.ifPresent(commitTimes::sessionFailed);
+      if (successor.isEmpty()) { head.ifPresent(commitTimes::sessionFailed); }
       phase = Phase.DISCONNECTED;
       failure = failed.reason();
       session = Optional.empty();

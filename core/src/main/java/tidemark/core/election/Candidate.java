@@ -24,6 +24,9 @@ public final class Candidate {
   /** The answer to a heartbeat while this process has read no term from ZooKeeper. */
   public static final int NO_TERM = 0;
 
+  /** How many times as long as the others a demoted node waits. */
+  private static final int DEMOTED_SILENCES = 3;
+
   private final String self;
   private final List<String> rivals;
   private final ElectionTimeouts timeouts;
@@ -42,12 +45,19 @@ public final class Candidate {
 
   private long directHeartbeatNanos;
 
+  private boolean demoted;
+
   /** An earlier process of this node may have acknowledged heartbeats until {@code nowNanos}. */
   public Candidate(String self, List<String> rivals, ElectionTimeouts timeouts, long nowNanos) {
     this.self = self;
     this.rivals = List.copyOf(rivals);
     this.timeouts = timeouts;
     directHeartbeatNanos = nowNanos;
+  }
+
+  /** A demoted node takes over only what no other has taken; see {@link NodeComparison}. */
+  public void setDemoted(boolean demoted) {
+    this.demoted = demoted;
   }
 
   /** Starts to watch the record afresh: at first, after a term, or after ZooKeeper has failed. */
@@ -69,6 +79,9 @@ public final class Candidate {
     observed = Optional.of(observation);
     observedNanos = nowNanos;
     latestTerm = observation.term().number();
+    if (demoted && nowNanos - unchangedSinceNanos < DEMOTED_SILENCES * timeouts.silence().toNanos()) {
+      return Decision.WAIT;
+    }
     // An earlier process of this node is dead, since this one holds its data directory.
     String leader = observation.term().leader();
     if (leader.isEmpty() || leader.equals(self)) {

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -106,6 +107,7 @@ final class ElectedNode extends Node {
   private final ElectionTimeouts timeouts;
   private final List<Host> rivals;
   private final Candidate candidate;
+  private boolean demoted;
   private Optional<Leadership> latest = Optional.empty();
 
   ElectedNode(Cluster cluster, Host host, Role role) {
@@ -121,6 +123,15 @@ final class ElectedNode extends Node {
   void start() {
     candidate.startWatching();
     poll(connect(this, () -> after(RETRY_MILLIS, this::start)));
+  }
+
+  /** As {@code LeaderElection.yieldingWhen}. */
+  void setDemoted(boolean now) {
+    candidate.setDemoted(now);
+    if (now && !demoted) {
+      leadership().ifPresent(Leadership::resign);
+    }
+    demoted = now;
   }
 
   /** Present while this process believes that it leads. */

@@ -83,6 +83,7 @@ final class Simulation {
 
   private void run(Consumer<Cluster> faults) {
     cluster.start();
+    new GateDemotions(cluster).poll();
     faults.accept(cluster);
     checkRegularly();
     while (!catchesUp.isDone()) {

@@ -108,6 +108,32 @@ class StagedFaultsTest {
     assertThat(Simulation.staged(seed, scenario, Sabotage.NONE, faults).failure()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1", "1, 1, 1", "0, 2, 0", "1, 2, 0"})
+  void aGateThatIsCutOffFromTheHeadsGivesWayUnlessAllAre(long seed, int gatesCut, int changes) {
+    Consumer<Cluster> faults =
+        cluster -> cluster.world().after(4000, () -> cutGatesFromHeads(cluster, gatesCut, changes));
+    Scenario scenario = scenario(2, 1, PLENTY, List.of(new Scenario.SiteLayout(1, 2, 2, false)));
+
+    assertThat(Simulation.staged(seed, scenario, Sabotage.NONE, faults).failure()).isEmpty();
+  }
+
+  private static void cutGatesFromHeads(Cluster cluster, int gates, int changes) {
+    Site site = cluster.sites().get(0);
+    int term = cluster.zooKeeper().gate.read().term().number();
+    for (Host gate : gates == 1 ? List.of(cluster.gate().leader()) : cluster.gate().hosts()) {
+      site.heads.forEach(head -> cluster.network().cut(gate, head.host, 20_000));
+    }
+    Runnable check =
+        () -> {
+          // A resignation counts as a term too.
+          assertThat(cluster.zooKeeper().gate.read().term().number()).isEqualTo(term + 2 * changes);
+          assertThat(site.isOpen()).isTrue();
+        };
+    cluster.world().after(8000, check);
+    cluster.world().after(19_000, check);
+  }
+
   /** This shows an open bug, {@code restarted-site-stays-closed-while-capture-is-down}. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})
@@ -142,12 +168,15 @@ class StagedFaultsTest {
   }
 
   private static Scenario scenario(int shards, int queueCapBytes, Scenario.SiteLayout... sites) {
+    return scenario(1, shards, queueCapBytes, List.of(sites));
+  }
+
+  private static Scenario scenario(int candidates, int shards, int queueCapBytes, List<Scenario.SiteLayout> sites) {
     List<Integer> both = List.of(0, 1);
     return new Scenario(
         Scenario.Kind.CLUSTER,
         new RoutingPlan(Lsn.ZERO, 2, shards, Map.of(1, both, 2, both, 3, both)),
-        List.of(sites),
-        /* candidates= */ 1,
+sites, candidates,
         /* applyNodesPerSite= */ 1,
         /* applyNodesNameSites= */ true,
         new Capture.Settings(PLENTY, PLENTY, PLENTY, queueCapBytes, true),

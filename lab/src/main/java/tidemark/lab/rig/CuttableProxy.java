@@ -27,6 +27,7 @@ public final class CuttableProxy implements AutoCloseable {
   private static final int GREETING_BYTES = 1024;
 
   private static final long SLOW_MILLIS = 100;
+  private static final long NARROW_MILLIS = 300;
 
   /** What does not get through. */
   public enum Cut {
@@ -40,6 +41,8 @@ public final class CuttableProxy implements AutoCloseable {
     ANSWERS,
     /** Everything gets through, but the answers are late. */
     SLOW,
+    /** The answers are later still, and few get through in a second. */
+    NARROW,
     EVERYONE
   }
 
@@ -84,16 +87,17 @@ public final class CuttableProxy implements AutoCloseable {
   }
 
   private void pass(Connection connection, boolean request) throws InterruptedException {
-    if (awaitPassage(connection, request)) {
-      Thread.sleep(SLOW_MILLIS);
+    long millis = awaitPassage(connection, request);
+    if (millis > 0) {
+      Thread.sleep(millis);
     }
   }
 
-  /** Waits while the cut stops this traffic, and returns whether it has to be delayed as well. */
-  private synchronized boolean awaitPassage(Connection connection, boolean request)
+  /** Waits while the cut stops this traffic, and returns by how many ms to delay it as well. */
+  private synchronized long awaitPassage(Connection connection, boolean request)
       throws InterruptedException {
-    boolean late = cut == Cut.SLOW && !request;
-    if (late || stops(connection, request)) {
+    long late = request ? 0 : cut == Cut.SLOW ? SLOW_MILLIS : cut == Cut.NARROW ? NARROW_MILLIS : 0;
+    if (late > 0 || stops(connection, request)) {
       withheld++;
     }
     while (stops(connection, request)) {
@@ -104,7 +108,7 @@ public final class CuttableProxy implements AutoCloseable {
 
   private boolean stops(Connection connection, boolean request) {
     return switch (cut) {
-      case NONE, SLOW -> false;
+      case NONE, SLOW, NARROW -> false;
       case NODES -> connection.fromNode;
       case HEADS -> connection.fromHead;
       case REQUESTS -> request;

@@ -1,5 +1,6 @@
 package tidemark.lab.rig;
 
+import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
@@ -34,10 +35,11 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
 
   private final Scratch scratch;
-  private final ClusterShape shape;
+  private final List<String> jvmOptions;
+  private volatile ClusterShape shape;
   private final Optional<Path> launcher;
   private final List<Database> heads;
-  private final Map<String, ChildProcess> nodes = new LinkedHashMap<>();
+  private final Map<String, ChildProcess> nodes = Collections.synchronizedMap(new LinkedHashMap<>());
   private final Map<String, String> settings;
   private final Map<String, Map<String, String>> ownSettings;
   private final Map<String, Integer> pages = new HashMap<>();
@@ -149,10 +151,11 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(Scratch scratch, Builder wanted) {
     this.scratch = scratch;
     shape = wanted.shape;
+    jvmOptions = wanted.jvmOptions;
     launcher = wanted.launcher;
     heads = wanted.heads;
     ownSettings = wanted.ownSettings;
-    settings = shape.equals(ClusterShape.RUN) ? new LinkedHashMap<>() : members();
+    settings = shape.equals(ClusterShape.RUN) ? new LinkedHashMap<>() : members(shape.nodes());
     settings.putAll(wanted.settings);
     writeConfigFile();
     if (settings.containsKey("tls.dir")) {
@@ -178,14 +181,27 @@ public final class LocalCluster implements AutoCloseable {
     writeConfigFile();
   }
 
+  /** Puts a new node in the place of a dead one in the cluster file, and starts it. */
+  public void replace(String dead, String name) {
+    List<ClusterShape.Node> all = new ArrayList<>(shape.nodes());
+    ClusterShape.Node old = all.stream().filter(it -> it.name().equals(dead)).findAny().orElseThrow();
+    ClusterShape.Node node = new ClusterShape.Node(name, old.roles());
+    all.set(all.indexOf(old), node);
+    settings.keySet().removeIf(key -> key.startsWith("nodes." + dead + "."));
+    settings.putAll(members(List.of(node)));
+    writeConfigFile();
+    nodes.put(name, ChildProcess.start(scratch, name, commandLine(jvmOptions, MAIN_CLASS, arguments(node))));
+    shape = new ClusterShape(all);
+  }
+
   private void writeConfigFile() {
     ClusterFile.write(configFile(), settings, Map.of());
     ownSettings.forEach((node, own) -> ClusterFile.write(configFile(node), settings, own));
   }
 
-  private Map<String, String> members() {
+  private Map<String, String> members(List<ClusterShape.Node> members) {
     Map<String, String> settings = new LinkedHashMap<>();
-    for (ClusterShape.Node node : shape.nodes()) {
+    for (ClusterShape.Node node : members) {
       String prefix = "nodes." + node.name() + ".";
       settings.put(prefix + "host", "127.0.0.1");
       settings.put(prefix + "port", Integer.toString(scratch.reservePorts()));

@@ -1,5 +1,6 @@
 package tidemark.lab.rig;
 
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -146,20 +147,25 @@ public final class Site implements AutoCloseable {
 
   /** Its part of the cluster file. */
   Map<String, String> settings() {
+    return settings(UnaryOperator.identity());
+  }
+
+  /** The same for a node that reaches each server by another URI. */
+  public Map<String, String> settings(UnaryOperator<String> detour) {
     String prefix = name.equals("replica") ? "" : "sites." + name + ".";
     if (layout.heads() == 0) {
-      return Map.of(prefix + "replica", servers.get(0).uriForNodes());
+      return Map.of(prefix + "replica", detour.apply(servers.get(0).uriForNodes()));
     }
     Map<String, String> settings = new HashMap<>();
-    settings.put(prefix + "heads", Json.write(uris(heads())));
+    settings.put(prefix + "heads", Json.write(uris(heads(), detour)));
     settings.put(
         prefix + "shards",
-        Json.write(IntStream.range(0, layout.shards()).mapToObj(i -> uris(copiesOf(i))).toList()));
+        Json.write(IntStream.range(0, layout.shards()).mapToObj(i -> uris(copiesOf(i), detour)).toList()));
     return settings;
   }
 
-  private static List<String> uris(List<Server> some) {
-    return some.stream().map(Server::uriForNodes).toList();
+  private static List<String> uris(List<Server> some, UnaryOperator<String> detour) {
+    return some.stream().map(Server::uriForNodes).map(detour).toList();
   }
 
   /** The cost so far, over all its servers. */

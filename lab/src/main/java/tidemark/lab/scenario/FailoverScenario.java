@@ -1,5 +1,7 @@
 package tidemark.lab.scenario;
 
+import java.util.Map;
+import java.util.function.Consumer;
 import static tidemark.lab.scenario.Fault.CUT;
 import static tidemark.lab.scenario.Fault.EMPTY_DISK;
 import static tidemark.lab.scenario.Fault.FULL_DISK;
@@ -88,12 +90,18 @@ final class FailoverScenario {
     Stream<Variant> single =
         Stream.of(Role.values())
             .flatMap(role -> role.faults().stream().map(fault -> variant(role, List.of(fault))));
-    return Stream.concat(single, Stream.of(lastBookieWithFrames(), blackout())).toList();
+    List<Variant> variants = new ArrayList<>(single.toList());
+    variants.addAll(List.of(lastBookieWithFrames(), blackout()));
+    BadLinks.scripts().forEach((name, script) -> variants.add(new Variant(name, BadLinks::prepare, script)));
+    ThreeNodes.scripts().forEach((name, script) -> variants.add(new Variant(name, ThreeNodes::prepare, script)));
+    return variants;
   }
 
   /** The same faults on fewer clusters, several in a row, since starting one costs the most. */
   static List<Variant> combinedRuns() {
     List<Variant> combinedRuns = new ArrayList<>(List.of(lastBookieWithFrames(), blackout()));
+    combinedRuns.add(new Variant("three-nodes", ThreeNodes::prepare, inTurn(ThreeNodes.scripts())));
+    combinedRuns.add(new Variant("bad-links", BadLinks::prepare, inTurn(BadLinks.scripts())));
     for (Role role : Role.values()) {
       List<Fault> all = role.faults();
       int count = (all.size() + FAULTS_PER_RUN - 1) / FAULTS_PER_RUN;
@@ -103,6 +111,10 @@ final class FailoverScenario {
       }
     }
     return combinedRuns;
+  }
+
+  private static Consumer<ScenarioRun> inTurn(Map<String, Consumer<ScenarioRun>> scripts) {
+    return run -> scripts.values().forEach(script -> script.accept(run));
   }
 
   private static Variant blackout() {

@@ -1,5 +1,8 @@
 package tidemark.lab.scenario;
 
+import tidemark.lab.rig.Site;
+import java.util.function.UnaryOperator;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -14,6 +17,8 @@ import tidemark.node.base.config.NodeConfig;
  * can still do harm.
  */
 final class NodeProxies implements AutoCloseable {
+  private static final String SHARDS = "sites.main.shards";
+
   private record Route(String from, String to, CuttableProxy proxy) {}
 
   private final List<Route> routes = new ArrayList<>();
@@ -44,6 +49,28 @@ final class NodeProxies implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Puts proxies between each node and the databases of its first role: the source for capture, and
+   * the copies for a gate or an apply node. A cut there leaves it all other links.
+   */
+  void databases(LocalCluster.Builder cluster, ClusterShape shape, String source, Site site) {
+    for (ClusterShape.Node node : shape.nodes()) {
+      UnaryOperator<String> detour = uri -> detour(node.name(), uri);
+      switch (node.roles().get(0)) {
+        case "capture" -> cluster.setFor(node.name(), "source", detour.apply(source));
+        case "gate", "apply" -> cluster.setFor(node.name(), SHARDS, site.settings(detour).get(SHARDS));
+        default -> {}
+      }
+    }
+  }
+
+  private String detour(String node, String uri) {
+    int port = URI.create(uri).getPort();
+    CuttableProxy proxy = new CuttableProxy(() -> port);
+    routes.add(new Route(node, "", proxy));
+    return uri.replace(":" + port, ":" + proxy.port());
   }
 
   MachineProxies of(String node) {

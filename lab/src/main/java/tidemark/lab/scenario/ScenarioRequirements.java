@@ -23,6 +23,7 @@ final class ScenarioRequirements {
   Optional<Site.Layout> secondSite = Optional.empty();
   boolean proxied;
   boolean queueProxies;
+  boolean databaseProxies;
   Optional<String> proxiedRole = Optional.empty();
   long diskRoomBytes;
   boolean busyElsewhere;
@@ -70,6 +71,12 @@ final class ScenarioRequirements {
   /** Puts proxies between the nodes of this role and all others. */
   ScenarioRequirements proxies(String role) {
     proxiedRole = Optional.of(role);
+    return this;
+  }
+
+  /** Puts proxies between each node and its databases. */
+  ScenarioRequirements databaseProxies() {
+    databaseProxies = true;
     return this;
   }
 

@@ -35,7 +35,7 @@ final class ScenarioServers implements AutoCloseable {
   private final QueueProxy proxy = new QueueProxy();
   private final Optional<SmallDisk> disk;
   private final LocalCluster cluster;
-  private final Config config;
+  private volatile Config config;
 
   ScenarioServers(ScenarioRequirements needs, ScenarioSource.Kind kind, long seed) {
     try {
@@ -92,6 +92,7 @@ final class ScenarioServers implements AutoCloseable {
       builder.jvmOption("-XX:TieredStopAtLevel=1");
     }
     needs.proxiedRole.ifPresent(role -> nodeProxies.role(builder, needs.shape, role, this::member));
+    if (needs.databaseProxies) { nodeProxies.databases(builder, needs.shape, source.loaded().uri(), site); }
     secondSite.ifPresent(builder::site);
     needs.settings.forEach(builder::set);
     if (needs.hasStatements && source.database().isPresent()) {
@@ -148,6 +149,12 @@ final class ScenarioServers implements AutoCloseable {
 
   LocalCluster cluster() {
     return cluster;
+  }
+
+  /** See {@link LocalCluster#replace}. */
+  void replace(String dead, String name) {
+    cluster.replace(dead, name);
+    config = cluster.config();
   }
 
   QueueProxy proxy() {

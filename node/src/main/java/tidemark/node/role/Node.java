@@ -1,5 +1,11 @@
 package tidemark.node.role;
 
+import tidemark.node.base.task.Task;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CountDownLatch;
+import java.util.List;
+import tidemark.node.role.demotion.DemotionWatch;
+import java.util.ArrayList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -41,6 +47,9 @@ public final class Node {
   /** Nothing is lost by a sudden end, so a stop never waits long for a server that is down. */
   private static final long STOP_MILLIS = 3000;
 
+  /** The others may be stopping too. */
+  private static final long HANDOVER_MILLIS = 5000;
+
   private Node() {}
 
   /** Runs until the process is told to stop, or its configuration turns out to be wrong. */
@@ -53,7 +62,8 @@ public final class Node {
     checkPorts(self);
     Scope servers = new Scope();
     Scope roles = new Scope();
-    Thread onSignal = new Thread(() -> stopAndHalt(roles, servers));
+    AtomicReference<Task> handOver = new AtomicReference<>(() -> {});
+Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
       if (listen.isPresent()) {
@@ -62,7 +72,7 @@ public final class Node {
         String page = StatusServer.start(servers, () -> config, listen.get(), identity);
         LOG.info("the status page is at {}", page);
       }
-      start(config, self, Optional.of(selection), servers, roles);
+      handOver.set(start(config, self, Optional.of(selection), servers, roles));
       roles.join();
     } catch (InterruptedException e) {
       onSignal.join(); // The scope was closed by a signal.
@@ -90,7 +100,8 @@ public final class Node {
         });
   }
 
-  private static void start(
+  /** Returns what to do before a planned stop. */
+  private static Task start(
       Config config,
       NodeConfig self,
       Optional<Supplier<TableSelection>> selection,
@@ -104,7 +115,7 @@ public final class Node {
     }
     Optional<BooleanSupplier> inQuorum =
         self.roles().contains(NodeConfig.Role.COORDINATION)
-            ? Optional.of(EmbeddedZooKeeper.start(servers, config, self))
+            ? Optional.of(EmbeddedZooKeeper.start(servers, config, self, WitnessedDisk.of(config, self, NodeConfig.Role.COORDINATION)))
             : Optional.empty();
     ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(config));
     LedgerClient ledgers = servers.own(new LedgerClient(config, zooKeeper));
@@ -119,26 +130,37 @@ public final class Node {
     }
     startUpgrade(roles, config, self, zooKeeper, selection.isPresent());
     NodeLinkServer linkServer = new NodeLinkServer(config);
+    DemotionWatch demotions = new DemotionWatch(roles, config, self, zooKeeper);
+    List<BooleanSupplier> caughtUp = new ArrayList<>();
     for (NodeConfig.Role role : self.roles()) {
+      BooleanSupplier isDemoted = () -> demotions.isDemoted(role);
       switch (role) {
-        case COORDINATION -> {}
-        case QUEUE -> roles.spawn("queue", new QueueServer(config, self, ledgers)::run);
+        case COORDINATION -> caughtUp.add(inQuorum.orElseThrow());
+        case QUEUE -> {
+          QueueServer queue = new QueueServer(config, self, ledgers, WitnessedDisk.of(config, self, role));
+          roles.spawn("queue", queue::run);
+          caughtUp.add(queue::hasCaughtUp);
+        }
         case CAPTURE ->
             roles.spawn(
                 "capture",
-                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer)::run);
+                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
         case GATE ->
-            roles.spawn("gate", new GateRole(config, self, zooKeeper, ledgers, linkServer)::run);
+            roles.spawn("gate", new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
         case APPLY -> {
           ApplyRole apply = new ApplyRole(config, self, zooKeeper, ledgers);
-          roles.spawn("apply", apply::run);
+          roles.spawn("apply", () -> demotions.runUnlessDemoted(role, apply::run));
           self.site()
               .ifPresent(site -> startReopener(roles, config, config.site(site), self, apply));
         }
       }
     }
     linkServer.open(roles, self);
+    if (!config.isAlone()) {
+      LiveNodes.announceCaughtUp(roles, zooKeeper, self, () -> caughtUp.stream().allMatch(BooleanSupplier::getAsBoolean));
+    }
     LOG.info("node {} has started as {}", self.name(), self.roles());
+    return caughtUp.isEmpty() || config.isAlone() ? () -> {} : demotions::handOver;
   }
 
   /**
@@ -192,8 +214,14 @@ public final class Node {
     }
   }
 
-  private static void stopAndHalt(Scope roles, Scope servers) {
+  private static void stopAndHalt(Task handOver, Scope roles, Scope servers) {
     LOG.info("stopping");
+    Retry.silence();
+    CountDownLatch handedOver = new CountDownLatch(1);
+    roles.spawn("handing over", () -> { handOver.run(); handedOver.countDown(); });
+    if (!Uninterruptibles.awaitUninterruptibly(handedOver, HANDOVER_MILLIS, TimeUnit.MILLISECONDS)) {
+      LOG.info("no other node has taken over yet");
+    }
     stop(roles, servers);
     Runtime.getRuntime().halt(0);
   }

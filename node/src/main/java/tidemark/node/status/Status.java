@@ -162,6 +162,7 @@ public record Status(
    * @param up null while ZooKeeper gives no answer
    * @param leads the roles in which it is the leader now
    * @param channels how many channels it applies, over all copies
+   * @param safeToStop whether the others could carry on with all its roles now
    */
   public record Node(
       String name,
@@ -169,8 +170,9 @@ public record Status(
       List<String> roles,
       Boolean up,
       List<String> leads,
-      int channels,
-      String problem) {}
+      int channels, String problem, boolean safeToStop) {
+ public Node withSafeToStop(boolean safe) { return new Node(name, host, roles, up, leads, channels, problem, safe); }
+}
 
   /**
    * One site.

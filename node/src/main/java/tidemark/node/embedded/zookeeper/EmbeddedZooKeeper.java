@@ -1,5 +1,7 @@
 package tidemark.node.embedded.zookeeper;
 
+import java.util.HashMap;
+import tidemark.node.embedded.DiskProof;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +30,9 @@ public final class EmbeddedZooKeeper {
   private static final long WATCH_MILLIS = 100;
   private static final long PURGE_MILLIS = 30_000;
 
+  /** A session's id begins with its server's, in one signed byte. */
+  private static final int HIGHEST_ID = 127;
+
   /** Where in the role's directory ZooKeeper keeps its snapshots and transaction logs. */
   private static final String FILES = "data/version-2";
 
@@ -48,7 +53,7 @@ public final class EmbeddedZooKeeper {
    * Returns once it listens, with a way to ask whether it serves clients. A server that fails is
    * started anew, from what its files hold.
    */
-  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self)
+  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self, DiskProof.Starter proof)
       throws Exception {
     Path folder = PrivateFolder.create(self.dataDir().resolve("coordination"));
     Path files = Files.createDirectories(folder.resolve(FILES));
@@ -69,7 +74,7 @@ public final class EmbeddedZooKeeper {
     if (quorum.size() > 1) {
       for (NodeConfig peer : quorum) {
         settings.put(
-            "server." + (quorum.indexOf(peer) + 1),
+            "server." + ids(quorum).get(peer),
             peer.host() + ":" + peer.quorumPort() + ":" + peer.electionPort());
       }
       // Otherwise a member that has waited long for the others repeats its vote once a minute.
@@ -82,8 +87,8 @@ public final class EmbeddedZooKeeper {
         run -> {
           Running server;
           if (quorum.size() > 1) {
-            Files.writeString(files.resolveSibling("myid"), quorum.indexOf(self) + 1 + "\n");
-            server = startMember(run, parse(settings), files);
+            Files.writeString(files.resolveSibling("myid"), ids(quorum).get(self) + "\n");
+            server = startMember(run, parse(settings), files, proof);
           } else {
             server = StandaloneServer.start(run, parse(settings));
           }
@@ -99,15 +104,36 @@ public final class EmbeddedZooKeeper {
     return serving::get;
   }
 
+  /** The same, for a server whose disk nothing but its peers can vouch for. */
+  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self) throws Exception {
+    return start(scope, config, self, (run, folder) -> DiskProof.NONE);
+  }
+
+  /**
+   * A member's id follows from its name, and not from its place in the file. So the others keep
+   * theirs while one is replaced, and the nodes have different files.
+   */
+  private static Map<NodeConfig, Integer> ids(List<NodeConfig> quorum) {
+    Map<NodeConfig, Integer> ids = new HashMap<>();
+    for (NodeConfig member : quorum) {
+      int id = Math.floorMod(member.name().hashCode(), HIGHEST_ID) + 1;
+      while (ids.containsValue(id)) {
+        id = id % HIGHEST_ID + 1;
+      }
+      ids.put(member, id);
+    }
+    return ids;
+  }
+
   /**
    * After a restart of all, the others wait for every member's vote. One whose log fails its
    * checksum can never give it, unless it starts again as with an empty disk.
    */
-  private static Running startMember(Scope run, QuorumPeerConfig settings, Path files)
+  private static Running startMember(Scope run, QuorumPeerConfig settings, Path files, DiskProof.Starter proof)
       throws Exception {
-    Files.createDirectories(files);
+    DiskProof disk = proof.start(run, Files.createDirectories(files));
     try {
-      return GuardedQuorumPeer.start(run, settings, RecoveringQuorumPeer::new);
+      return GuardedQuorumPeer.start(run, settings, started -> new RecoveringQuorumPeer(started, disk));
     } catch (ExecutionException e) {
       if (String.valueOf(Throwables.getRootCause(e).getMessage()).startsWith(CHECKSUM_ERROR)) {
         Path aside = files.resolveSibling("damaged-" + System.currentTimeMillis());

@@ -1,5 +1,6 @@
 package tidemark.node.embedded.zookeeper;
 
+import tidemark.node.embedded.DiskProof;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslException;
@@ -16,15 +17,19 @@ import tidemark.node.RateLimitedLog;
  * A ZooKeeper server that assumes its disk is old or empty until it has caught up with a leader
  * once. Until then it neither leads nor follows unless the other servers' {@link RecoveryVotes}
  * show that to be safe, and a leader that needs it for a majority cannot commit or serve anything.
+ * If a server's vote does not come, a {@link DiskProof} takes its place.
  */
 final class RecoveringQuorumPeer extends GuardedQuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveringQuorumPeer.class);
   private static final long QUIET_NANOS = 3_000_000_000L;
 
+  /** The votes are the stronger proof, so they get this long. */
+  private static final long VOTES_NANOS = 2_000_000_000L;
+
+  private final DiskProof disk;
   private volatile boolean caughtUp;
 
-  RecoveringQuorumPeer(CompletableFuture<Void> started) throws SaslException {
-    super(started);
+  RecoveringQuorumPeer(CompletableFuture<Void> started, DiskProof disk) throws SaslException { super(started); this.disk = disk;
   }
 
   @Override
@@ -32,6 +37,7 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
     super.setZabState(state);
     if (state == ZabState.BROADCAST && !caughtUp) {
       caughtUp = true;
+      disk.caughtUp();
       LOG.info("coordination: this node has caught up, and now counts in elections");
     }
   }
@@ -63,7 +69,7 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
         return count;
       }
       recoveryVotes.backed(getVote());
-      if (recoveryVotes.isSafeToFollow(candidate, votes)) {
+      if (recoveryVotes.isSafeToFollow(candidate, votes) || (System.nanoTime() - startNanos > VOTES_NANOS && disk.isCurrent())) {
         return count;
       }
       if (System.nanoTime() - startNanos > QUIET_NANOS) {

@@ -1,5 +1,6 @@
 package tidemark.node.io.cluster;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,8 @@ public final class LeaderElection {
   /** Guarded by this object. */
   private final Candidate candidate;
 
+  private BooleanSupplier isDemoted = () -> false;
+
   public LeaderElection(
       Config config, NodeConfig self, NodeConfig.Role role, ZooKeeperSession zooKeeper) {
     this.config = config;
@@ -68,6 +71,12 @@ public final class LeaderElection {
     return this;
   }
 
+  /** Has this node resign when it is demoted, and then let the others go first. */
+  public LeaderElection yieldingWhen(BooleanSupplier demoted) {
+    isDemoted = demoted;
+    return this;
+  }
+
   /** Waits until this node leads the role. The scope fails when it no longer does. */
   public Leadership lead(Scope scope) throws Exception {
     zooKeeper.awaitConnection();
@@ -92,12 +101,25 @@ public final class LeaderElection {
         Leadership leadership =
             new Leadership(zooKeeper, electionId, beginTerm(won.get()), TIMEOUTS);
         leadership.hold(scope, config, rivals);
+        if (!rivals.isEmpty()) { scope.spawn("awaiting a demotion", this::failOnceDemoted); }
         return leadership;
       }
     }
   }
 
+  /** A node that has won although it was demoted is the last resort, and stays. */
+  private void failOnceDemoted() throws IOException, InterruptedException {
+    while (isDemoted.getAsBoolean()) {
+      Thread.sleep(TIMEOUTS.directHeartbeat().toMillis());
+    }
+    while (!isDemoted.getAsBoolean()) {
+      Thread.sleep(TIMEOUTS.directHeartbeat().toMillis());
+    }
+    throw new IOException("this node leaves the lead to one that does better");
+  }
+
   private synchronized Candidate.Decision observe(LeaderObservation seen) {
+    candidate.setDemoted(isDemoted.getAsBoolean());
     return candidate.observe(seen, System.nanoTime());
   }
 

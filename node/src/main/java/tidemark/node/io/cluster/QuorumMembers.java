@@ -17,7 +17,6 @@ import tidemark.node.base.task.Scope;
  */
 public final class QuorumMembers {
   private static final String OUTSIDE = Znodes.OUTSIDE_THE_QUORUM;
-  private static final String PREFIX = "node-";
 
   /** An election, or catching up after a start, takes less. */
   private static final int PATIENCE_SECONDS = 10;
@@ -26,7 +25,7 @@ public final class QuorumMembers {
 
   public static void report(
       Scope scope, ZooKeeperSession zooKeeper, NodeConfig self, BooleanSupplier inQuorum) {
-    String path = OUTSIDE + "/" + PREFIX + URLEncoder.encode(self.name(), UTF_8);
+    String path = OUTSIDE + "/" + LiveNodes.znodeOf(self.name());
     scope.spawnWithRetry(
         new Retry("reporting this node's ZooKeeper server"),
         unused -> {
@@ -49,9 +48,9 @@ public final class QuorumMembers {
   /** For each such node, by name, what the status says. */
   public static Map<String, String> problems(ZooKeeperSession zooKeeper) throws Exception {
     Map<String, String> problems = new HashMap<>();
-    for (String child : zooKeeper.childrenOfPath(ZooKeeperSession.ROOT + OUTSIDE)) {
+    for (String node : LiveNodes.list(zooKeeper, OUTSIDE)) {
       problems.put(
-          URLDecoder.decode(child.substring(PREFIX.length()), UTF_8),
+          node,
           "the node's ZooKeeper server is outside the quorum");
     }
     return problems;

@@ -31,6 +31,9 @@ public final class Znodes {
   public static final String EPOCHS = "/epoch/";
   public static final String LEADERS = "/office/";
   public static final String LIVE_NODES = "/present";
+  public static final String CAUGHT_UP_NODES = "/caught-up";
+  public static final String DEMOTIONS = "/demotions";
+  public static final String RESPONSE_TIMES = "/response-times/";
   public static final String OUTSIDE_THE_QUORUM = "/outside-the-quorum";
 
   /** The pieces of values that are too large for one znode. */

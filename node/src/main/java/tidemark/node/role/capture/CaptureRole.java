@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import java.util.function.BooleanSupplier;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -65,7 +66,7 @@ public final class CaptureRole {
       NodeConfig self,
       ZooKeeperSession zooKeeper,
       LedgerClient ledgers,
-      NodeLinkServer linkServer) {
+      NodeLinkServer linkServer, BooleanSupplier isDemoted) {
     this.config = config;
     this.selection = selection;
     this.self = self;
@@ -75,7 +76,7 @@ public final class CaptureRole {
     electionId = ElectionId.of(config, self, NodeConfig.Role.CAPTURE);
 
     election =
-        new LeaderElection(config, self, NodeConfig.Role.CAPTURE, zooKeeper).listen(linkServer);
+        new LeaderElection(config, self, NodeConfig.Role.CAPTURE, zooKeeper).listen(linkServer).yieldingWhen(isDemoted);
   }
 
   public void run() throws InterruptedException {

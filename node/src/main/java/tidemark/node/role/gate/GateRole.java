@@ -1,5 +1,7 @@
 package tidemark.node.role.gate;
 
+import tidemark.node.role.demotion.Demoter;
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -81,12 +83,12 @@ public final class GateRole {
       NodeConfig self,
       ZooKeeperSession zooKeeper,
       LedgerClient ledgers,
-      NodeLinkServer linkServer) {
+      NodeLinkServer linkServer, BooleanSupplier isDemoted) {
     this.config = config;
     this.self = self;
     this.zooKeeper = zooKeeper;
     this.ledgers = ledgers;
-    election = new LeaderElection(config, self, NodeConfig.Role.GATE, zooKeeper).listen(linkServer);
+    election = new LeaderElection(config, self, NodeConfig.Role.GATE, zooKeeper).listen(linkServer).yieldingWhen(isDemoted);
     linkServer.route(
         Message.StatusRequest.class::isInstance, (scope, link, hello) -> tellStatus(link));
     linkServer.route(
@@ -113,6 +115,7 @@ public final class GateRole {
       StatusPoster.startAll(scope, config, this::news);
       boolean followsASync = Setup.read(zooKeeper).isEmpty();
       Setup setup = Setup.await(zooKeeper).inForceFor(scope, zooKeeper);
+      new Demoter(config, self, zooKeeper).start(scope, leadership, () -> open.map(ready -> ready.diagnosis().status(0, false)));
       if (followsASync) {
         poller.awaitSettings();
       }

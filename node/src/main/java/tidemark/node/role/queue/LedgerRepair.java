@@ -1,5 +1,10 @@
 package tidemark.node.role.queue;
 
+import tidemark.node.base.task.Scope;
+import java.io.IOException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.OptionalLong;
+import tidemark.node.embedded.DiskProof;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +35,8 @@ import tidemark.node.io.queue.LedgerRepairAssignment;
  * to catch up from, and is taken as it is.
  *
  * <p>Catching up needs the ledger to stop growing. Its writer soon closes it, having seen the
- * bookie return. The ledger is fenced only if there seems to be no writer.
+ * bookie return. The ledger is fenced only if there seems to be no writer. If the others do
+ * not answer, a {@link DiskProof} ends the limbo instead.
  */
 final class LedgerRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
@@ -44,11 +50,21 @@ final class LedgerRepair {
 
   private static final long WRITER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The other bookies are the stronger proof, so they get this long for a ledger. */
+  private static final long PEERS_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long PROOF_MILLIS = 100;
+
   private final LedgerClient ledgers;
+  private final Set<BookieId> members;
+  private final DiskProof disk;
   private final Bookie bookie;
   private final BookieId self;
   private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
-  private final Set<Long> inLimbo = new HashSet<>();
+  private final Set<Long> inLimbo = ConcurrentHashMap.newKeySet();
+
+  /** Since when the others have been asked about a ledger in limbo, with no outcome. */
+  private volatile OptionalLong askingSinceNanos = OptionalLong.empty();
 
   /** Closed ledgers of which this bookie has every entry. */
   private final Set<Long> completeLedgers = new HashSet<>();
@@ -58,9 +74,12 @@ final class LedgerRepair {
   private long sleepMillis = PASS_MILLIS;
   private long fetched;
   private boolean announced;
+  private volatile boolean caughtUp;
 
   /** Must run before the bookie serves requests. */
-  LedgerRepair(LedgerClient ledgers, Bookie bookie, BookieId self) throws Exception {
+  LedgerRepair(LedgerClient ledgers, Bookie bookie, BookieId self, Set<BookieId> members, DiskProof disk) throws Exception {
+ this.disk = disk;
+ this.members = members;
     this.ledgers = ledgers;
     this.bookie = bookie;
     this.self = self;
@@ -75,15 +94,35 @@ final class LedgerRepair {
     }
   }
 
-  void run() throws Exception {
+  /** Not while a bookie that has left the file is still registered: ledgers count on that one. */
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  void run(Scope scope) throws Exception {
+    scope.spawn("awaiting the disk's proof", this::endLimboByProof);
     while (true) {
       boolean complete = repairPass();
       if (complete && (fetched > 0 || !announced)) {
         LOG.info("queue: this node has caught up, fetching {} frames from the others", fetched);
         fetched = 0;
         announced = true;
+        disk.caughtUp();
       }
       sleep(complete ? sleepMillis : Math.max(FAST_PASS_MILLIS, sleepMillis / 8));
+    }
+  }
+
+  private void endLimboByProof() throws IOException, InterruptedException {
+    for (; !inLimbo.isEmpty(); Thread.sleep(PROOF_MILLIS)) {
+      long now = System.nanoTime();
+      if (now - askingSinceNanos.orElse(now) > PEERS_NANOS && disk.isCurrent()) {
+        LOG.info("queue: this node's disk is current, so it does not wait for the others");
+        for (long id : inLimbo) {
+          bookie.getLedgerStorage().clearLimboState(id);
+          inLimbo.remove(id);
+        }
+      }
     }
   }
 
@@ -129,6 +168,7 @@ final class LedgerRepair {
         }
       }
     }
+    if (complete && members.containsAll(repairAssignment.present())) { caughtUp = true; }
     return complete;
   }
 
@@ -151,8 +191,13 @@ final class LedgerRepair {
       return !unchecked; // Its disk is full.
     }
     if (inLimbo.contains(id) || inherits || unchecked) {
+      if (inLimbo.contains(id) && askingSinceNanos.isEmpty()) {
+        askingSinceNanos = OptionalLong.of(System.nanoTime());
+      }
       fetched += new LedgerReplica(bookie, self, ledger).complete(ledgers.bookies());
-      inLimbo.remove(id);
+      if (inLimbo.remove(id)) {
+        askingSinceNanos = OptionalLong.empty();
+      }
       if (ledger.isClosed()) {
         completeLedgers.add(id);
       }

@@ -1,5 +1,9 @@
 package tidemark.node.role.queue;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import tidemark.node.embedded.DiskProof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -60,8 +64,16 @@ public final class QueueServer {
   private final NodeConfig self;
   private final LedgerClient ledgers;
   private final ZooKeeperSession zooKeeper;
+  private final DiskProof.Starter proof;
+  private volatile BooleanSupplier caughtUp = () -> false;
 
+  /** A bookie whose disk nothing but its peers can vouch for. */
   public QueueServer(Config config, NodeConfig self, LedgerClient ledgers) {
+    this(config, self, ledgers, (run, folder) -> DiskProof.NONE);
+  }
+
+  public QueueServer(Config config, NodeConfig self, LedgerClient ledgers, DiskProof.Starter proof) {
+    this.proof = proof;
     this.config = config;
     this.self = self;
     this.ledgers = ledgers;
@@ -72,7 +84,13 @@ public final class QueueServer {
     new Retry("queue").run(this::serve);
   }
 
+  /** Whether the bookie runs, and has fetched what it missed before it started. */
+  public boolean hasCaughtUp() {
+    return caughtUp.getAsBoolean();
+  }
+
   private void serve(Scope scope) throws Exception {
+    scope.own(() -> caughtUp = () -> false);
     // BookKeeper stores the directory's path as text, so it must always be spelled the same way.
     Path folder = PrivateFolder.create(self.dataDir().resolve("queue")).toRealPath();
     if (folder.toString().contains(",")) {
@@ -104,20 +122,23 @@ public final class QueueServer {
     BookieCookies.sync(folder);
     if (config.queue().replicationFactor() > 1) {
       LedgerRepair repair =
-          new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
+          new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()), members(), proof.start(scope, folder));
+caughtUp = repair::hasCaughtUp;
       server.start(LedgerClient.key());
       // A nested scope ends first, so the storage is not closed while the repair uses it.
-      scope
-          .own(new Scope())
-          .spawnWithRetry(new Retry("repairing the queues"), unused -> repair.run());
-    } else {
-      server.start(LedgerClient.key());
+      scope.own(new Scope()).spawnWithRetry(new Retry("repairing the queues"), repair::run); } else { server.start(LedgerClient.key()); caughtUp = () -> true;
     }
     scope.spawn("watching ZooKeeper", () -> keepZooKeeperPrepared(settings));
     while (true) {
       server.check();
       Thread.sleep(WATCH_MILLIS);
     }
+  }
+
+  private Set<BookieId> members() {
+    return config.membersWith(NodeConfig.Role.QUEUE).stream()
+        .map(node -> BookieId.parse(QueueClient.bookieId(config, node)))
+        .collect(Collectors.toSet());
   }
 
   /** No client connects to the bookies before this has been done. */

@@ -1,5 +1,6 @@
 package tidemark.node.embedded.zookeeper;
 
+import tidemark.node.embedded.DiskProof;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,7 +117,7 @@ class FailedWriteTest {
 
   @Test
   void aSnapshotThatFailsDoesNotReplaceTheWholeOne() throws Exception {
-    RecoveringQuorumPeer peer = new RecoveringQuorumPeer(new CompletableFuture<>());
+    RecoveringQuorumPeer peer = new RecoveringQuorumPeer(new CompletableFuture<>(), DiskProof.NONE);
     peer.setTxnFactory(new FileTxnSnapLog(folder.toFile(), folder.toFile()));
     FileTxnSnapLog files = peer.getTxnFactory();
     Path snapshot = files.save(new DataTree(), new ConcurrentHashMap<>(), false).toPath();

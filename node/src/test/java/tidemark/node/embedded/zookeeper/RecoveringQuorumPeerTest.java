@@ -1,5 +1,6 @@
 package tidemark.node.embedded.zookeeper;
 
+import tidemark.node.embedded.DiskProof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -15,7 +16,7 @@ class RecoveringQuorumPeerTest {
   /** A file that is written over is empty for a moment, and stays so if the power fails. */
   @Test
   void aSnapshotIsReplacedAndNeverWrittenOver(@TempDir Path folder) throws Exception {
-    RecoveringQuorumPeer peer = new RecoveringQuorumPeer(new CompletableFuture<>());
+    RecoveringQuorumPeer peer = new RecoveringQuorumPeer(new CompletableFuture<>(), DiskProof.NONE);
     peer.setTxnFactory(new FileTxnSnapLog(folder.toFile(), folder.toFile()));
     FileTxnSnapLog files = peer.getTxnFactory();
     Path snapshot = files.save(new DataTree(), new ConcurrentHashMap<>(), false).toPath();

@@ -1,5 +1,9 @@
 package tidemark.node.role.gate.diagnosis;
 
+import java.util.stream.Collectors;
+import tidemark.node.io.cluster.DemotionRecords;
+import java.util.HashMap;
+import tidemark.core.election.Demotions;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -114,7 +118,13 @@ public final class UpstreamPoller {
   private void keepCallingRoll(ZooKeeperSession zooKeeper) throws Exception {
     for (; ; Thread.sleep(NODE_POLL_MILLIS)) {
       Set<String> up = LiveNodes.read(zooKeeper);
-      Map<String, String> problems = QuorumMembers.problems(zooKeeper);
+      Map<String, String> problems = new HashMap<>();
+      up.forEach(node -> problems.put(node, "the node is catching up"));
+      problems.keySet().removeAll(LiveNodes.readCaughtUp(zooKeeper));
+      for (Demotions.Demotion each : new DemotionRecords(zooKeeper).read().demotions()) {
+        problems.put(each.node(), "the node leaves work to the others: " + each.reason());
+      }
+      problems.putAll(QuorumMembers.problems(zooKeeper));
       problems.keySet().retainAll(up);
       problems.putAll(BookieRegistrations.problems(config, zooKeeper));
       nodeHealth = Optional.of(new NodeHealth(System.nanoTime(), up, problems));
@@ -252,9 +262,17 @@ public final class UpstreamPoller {
               up.orElse(null),
               leads,
               channels.orElse(0),
-              problem.filter(unused -> up.orElse(true)).orElse(null)));
+              problem.filter(unused -> up.orElse(true)).orElse(null), false));
     }
-    return nodes;
+    Redundancy redundancy =
+        new Redundancy(
+            config,
+            nodes.stream()
+                .filter(node -> recent.isPresent() && node.up() && node.problem() == null)
+                .map(Status.Node::name)
+                .filter(name -> recent.get().up().contains(name))
+                .collect(Collectors.toSet()));
+    return nodes.stream().map(node -> node.withSafeToStop(redundancy.isSafeToStop(config.member(node.name())))).toList();
   }
 
   /** The status until there are queues. */

@@ -78,9 +78,9 @@ CREATE VIEW tidemark.channels AS
   ORDER BY problem IS NULL, resolved_lsn, channel;
 
 CREATE VIEW tidemark.nodes AS
-SELECT name, host, up, roles, leads, each_one.channels, problem
+SELECT name, host, up, roles, leads, each_one.channels, problem, safe_to_stop
 FROM tidemark_data.fresh_status, json_to_recordset(document -> 'nodes')
-  AS each_one(name text, host text, up bool, roles text[], leads text[], channels int, problem text)
+  AS each_one(name text, host text, up bool, roles text[], leads text[], channels int, problem text, safe_to_stop bool)
 ORDER BY up, problem IS NULL, name;
 
 CREATE VIEW tidemark.sites AS

@@ -1,0 +1,96 @@
+package tidemark.core.election;
+
+import java.time.Duration;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import java.util.HashMap;
+class NodeComparisonTest {
+  private static final long STEP_NANOS = Duration.ofMillis(500).toNanos();
+  private static final List<String> NODES = List.of("n1", "n2", "n3");
+  private static final List<String> SERVERS = List.of("a", "b");
+  private static final List<NodeComparison.Peers> PEERS =
+      List.of(new NodeComparison.Peers("gate", NODES, Set.copyOf(SERVERS)));
+  private static final ResponseTime QUICK = new ResponseTime(500_000, 1_000_000);
+  private static final ResponseTime SLOW = new ResponseTime(50_000_000, 90_000_000);
+
+  private NodeComparison comparison = new NodeComparison(PEERS, Demotions.NONE, 0);
+  private Demotions inForce = Demotions.NONE;
+  private final List<String> leaders = new ArrayList<>(List.of("n1"));
+  private long now;
+
+  @Test
+  void nothingIsMeasuredWhileAllIsWell() {
+    play(60, (node, server) -> QUICK);
+
+    assertThat(inForce).isEqualTo(Demotions.NONE);
+  }
+
+  @Test
+  void aLeaderThatIsCutOffGivesWayAndIsASpareOnceMended() {
+    play(5, (node, server) -> node.equals("n1") && server.equals("b") ? ResponseTime.SILENT : QUICK);
+    assertThat(inForce.demotions())
+        .extracting(Demotions.Demotion::reason)
+        .containsExactly("it gets no answer from b, though n2 does");
+
+    play(30, (node, server) -> QUICK);
+    assertThat(inForce).isEqualTo(Demotions.NONE);
+    assertThat(leaders).containsExactly("n1", "n2");
+  }
+
+  @Test
+  void aServerThatIsDownOrSlowForAllMovesNothing() {
+    play(600, (node, server) -> ResponseTime.SILENT);
+    play(600, (node, server) -> SLOW);
+
+    assertThat(leaders).containsExactly("n1");
+  }
+
+  @Test
+  void nodesThatEachLackAServerMoveNothing() {
+    play(600, (node, server) -> node.equals("n1") == server.equals("a") ? ResponseTime.SILENT : QUICK);
+
+    assertThat(leaders).containsExactly("n1");
+  }
+
+  @Test
+  void aRoleThatSlowsDownWhoeverHasItNeverMovesBack() {
+    play(7200, (node, server) -> node.equals(leader()) ? SLOW : QUICK);
+
+    assertThat(leaders).containsExactly("n1", "n2", "n3");
+  }
+
+  @Test
+  void aSlowNodeIsBetterThanThoseThatAreCutOff() {
+    play(5, (node, server) -> node.equals("n1") ? SLOW : QUICK);
+    play(5, (node, server) -> node.equals("n1") ? SLOW : ResponseTime.SILENT);
+
+    assertThat(leaders).containsExactly("n1", "n2", "n1");
+  }
+
+  /** Each new leader begins with what its predecessor has left. */
+  private void play(int seconds, BiFunction<String, String, ResponseTime> network) {
+    for (int step = 0; step < 2 * seconds; step++, now += STEP_NANOS) {
+      Map<String, NodeComparison.Report> reports = new HashMap<>();
+      for (String node : NODES) {
+        Map<String, ResponseTime> times = new HashMap<>();
+        inForce.servers().forEach(server -> times.put(server, network.apply(node, server)));
+        reports.put(node, new NodeComparison.Report(times));
+      }
+      boolean lags = SERVERS.stream().anyMatch(server -> !network.apply(leader(), server).equals(QUICK));
+      inForce = comparison.review(lags ? SERVERS : List.of(), lags, reports, now);
+      if (inForce.has(leader(), "gate")) {
+        leaders.add(NODES.stream().filter(node -> !inForce.has(node, "gate")).findFirst().orElseThrow());
+        comparison = new NodeComparison(PEERS, inForce, now);
+      }
+    }
+  }
+
+  private String leader() {
+    return leaders.get(leaders.size() - 1);
+  }
+}

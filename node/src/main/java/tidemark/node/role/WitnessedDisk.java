@@ -1,0 +1,142 @@
+package tidemark.node.role;
+
+import tidemark.node.base.config.Config;
+import tidemark.node.base.task.Scope;
+import java.util.List;
+import tidemark.core.election.DiskHeartbeats;
+import tidemark.node.base.config.NodeConfig;
+import java.io.IOException;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import tidemark.node.base.config.Copy;
+import java.nio.file.Path;
+import tidemark.node.io.replica.PromotedCheck;
+import java.util.OptionalLong;
+import java.util.ArrayList;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.embedded.DiskProof;
+import tidemark.node.base.task.Retry;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import tidemark.node.base.task.Signal;
+import tidemark.node.base.postgres.Session;
+import tidemark.core.ProblemException;
+import com.google.common.primitives.Longs;
+import java.util.UUID;
+
+/**
+ * Does the I/O for {@link DiskHeartbeats}. The count is in a file among the server's own. Its
+ * witnesses are the copies of every site's first shard. They keep it in a sequence, since a reader's
+ * snapshot would keep every version of a row.
+ */
+final class WitnessedDisk implements DiskProof {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessedDisk.class);
+  private static final String FILE = "heartbeats";
+  private static final Map<String, String> TIMEOUTS =
+      Map.of("connectTimeout", "2", "loginTimeout", "5", "socketTimeout", "5");
+
+  private final Path file;
+  private final String sequence;
+  private final List<Signal> untold = new ArrayList<>();
+
+  /** Guarded by this object. */
+  private final DiskHeartbeats heartbeats;
+
+  /** The last count of this run that is on the disk; zero before the first. */
+  private volatile long synced;
+
+  private WitnessedDisk(Path file, String server, int witnesses) throws IOException {
+    this.file = file;
+    sequence =
+        "tidemark_data.heartbeats_"
+            + UUID.nameUUIDFromBytes(server.getBytes(UTF_8)).toString().replace("-", "");
+    byte[] found = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    heartbeats =
+        new DiskHeartbeats(found.length == Long.BYTES ? Longs.fromByteArray(found) : 0, witnesses);
+  }
+
+  /** With fewer than three servers, none can do without another anyway. */
+  static Starter of(Config config, NodeConfig self, NodeConfig.Role role) {
+    if (config.membersWith(role).size() < 3) {
+      return (run, folder) -> NONE;
+    }
+    List<Copy> copies = config.copies().stream().filter(copy -> copy.shard().number() == 0).toList();
+    return (run, folder) -> {
+      WitnessedDisk disk = new WitnessedDisk(folder.resolve(FILE), role + " " + self.name(), copies.size());
+      for (Copy copy : copies) {
+        Signal due = new Signal();
+        disk.untold.add(due);
+        run.spawnQuietlyWithRetry(
+            "witnessing the disk on " + copy.name(),
+            scope -> disk.keepTelling(scope, copy, copies.indexOf(copy), due));
+      }
+      run.spawnWithRetry(new Retry(role + ": counting heartbeats"), disk::keepCounting);
+      return disk;
+    };
+  }
+
+  @Override
+  public synchronized boolean isCurrent() {
+    return heartbeats.isCurrent(System.nanoTime());
+  }
+
+  @Override
+  public synchronized void caughtUp() {
+    heartbeats.caughtUp();
+  }
+
+  private synchronized OptionalLong beat() {
+    return heartbeats.beat(System.nanoTime());
+  }
+
+  /** Eight bytes are written whole or not at all, and in place they need no room. */
+  private void keepCounting(Scope scope) throws IOException, InterruptedException {
+    for (; !scope.hasEnded(); Thread.sleep(DiskHeartbeats.INTERVAL.toMillis())) {
+      OptionalLong count = beat();
+      if (count.isPresent()) {
+        Files.write(file, Longs.toByteArray(count.getAsLong()), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
+        synced = count.getAsLong();
+        untold.forEach(Signal::raise);
+      }
+    }
+  }
+
+  private void keepTelling(Scope scope, Copy copy, int witness, Signal due)
+      throws SQLException, InterruptedException {
+    Session session = Database.replica(copy.uri()).open(scope, "witness", TIMEOUTS);
+    while (!isFollowing(session)) {
+      Thread.sleep(1000);
+    }
+    if (!session.hasRelation(sequence)) {
+      session.execute(
+          "BEGIN; CREATE SEQUENCE %1$s; SELECT tidemark.make_private('%1$s'); COMMIT".formatted(sequence));
+    }
+    long found = session.number("SELECT coalesce(pg_sequence_last_value(?::regclass), 0)", sequence);
+    synchronized (this) {
+      heartbeats.witnessHas(witness, found, System.nanoTime());
+    }
+    for (boolean isReplica = true; isReplica; ) {
+      due.await(Long.MAX_VALUE / 2);
+      isReplica =
+          session.queryBoolean(
+              "SELECT setval(s, greatest(pg_sequence_last_value(s), ?)) > 0 FROM CAST(? AS regclass) s"
+                  + " WHERE to_regclass('tidemark.promotion') IS NULL",
+              synced,
+              sequence);
+    }
+  }
+
+  private static boolean isFollowing(Session session) throws SQLException {
+    try {
+      return !PromotedCheck.isPromoted(session)
+          && new Installation(session).stored().flatMap(Installation.Stored::setup).isPresent();
+    } catch (ProblemException e) {
+      LOG.debug("a copy is of no use, which the gate reports", e);
+      return false;
+    }
+  }
+}
