@@ -138,57 +138,6 @@ def read_hangs_on_a_frozen_copy(rig):
     assert ended.wait(15), "the read still hangs"
 
 
-THREE_NODES = dict(servers="head a", sites=ONE_COPY["sites"], nodes={
-    "q": 'roles = ["coordination", "queue"]', "n1": 'roles = ["capture", "gate", "apply"]', "n2": 'roles = ["capture", "gate", "apply"]'})
-
-
-def cut_one_node_from(rig, choose, *servers):
-    """The node still reaches the other nodes. Each runs in a group of its own, by which nftables tells its packets."""
-    def leader(role):
-        return next((node["name"] for node in rig.status("q").get("nodes", []) if role in node["leads"]), None)
-
-    def goes_on(seconds):
-        rig.source.sql("UPDATE accounts SET balance = balance + 1 WHERE id % 10 = 0")
-        return rig.reaches(rig.head, seconds)
-
-    groups = {name: 7000 + i for i, name in enumerate(rig.nodes)}
-    rig.source.sql(BANK)
-    for name, group in groups.items():
-        rig.start(name, group=group)
-    assert rig.settled(300) and goes_on(100), "the set-up has failed"
-    node = choose(leader)
-    if not node:
-        return
-    sh("nft", "add table ip cut; add chain ip cut out { type filter hook output priority 0; };"
-       f"add rule ip cut out meta skgid {groups[node]} ip daddr {{ {', '.join(server.host for server in servers)} }} drop")
-    went_on = goes_on(30)
-    rig.kill(node)
-    assert goes_on(150), "the set-up has failed: the other node does not take over from a dead one"
-    assert went_on, "the cluster stands still"
-
-
-# On a busy machine, a leader can also be replaced for its silence.
-@expected_to_fail("node-cut-off-from-its-databases-keeps-its-role", fails_with="the cluster stands still", race=True)
-@case(Cluster, **THREE_NODES)
-def capture_is_cut_off_from_the_source(rig):
-    """The spare capture reaches the source."""
-    cut_one_node_from(rig, lambda leader: leader("capture"), rig.source)
-
-
-@expected_to_fail("node-cut-off-from-its-databases-keeps-its-role", fails_with="the cluster stands still", race=True)
-@case(Cluster, **THREE_NODES)
-def gate_is_cut_off_from_the_head(rig):
-    """The spare gate reaches the head."""
-    cut_one_node_from(rig, lambda leader: leader("gate"), rig.head)
-
-
-@expected_to_fail("node-cut-off-from-its-databases-keeps-its-role", fails_with="the cluster stands still", race=True)
-@case(Cluster, **THREE_NODES)
-def apply_node_is_cut_off_from_the_copy(rig):
-    """The other apply node, which leads the gate, reaches the copy."""
-    cut_one_node_from(rig, lambda leader: {"n1": "n2", "n2": "n1"}.get(leader("gate")), rig.a)
-
-
 @expected_to_fail("waiting-site-refuses-if-only-its-spare-copy-is-whole", fails_with="the head refuses the whole state: 40001")
 @case(Cluster, servers="head a b", sites=TWO_COPIES["sites"] + '\nsites.main.on-closed-table = "wait"', nodes={})
 def waiting_site_refuses_if_only_its_spare_is_whole(rig):

@@ -1,5 +1,6 @@
 package tidemark.node.role;
 
+import tidemark.node.base.task.Retry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -35,6 +36,7 @@ import tidemark.node.io.source.physical.StoredCatalogs;
 /** A node's data directory, held by one process at a time. */
 public final class DataDir implements AutoCloseable {
   public static final String DEFAULT = "tidemark-data";
+  private static final int ROOM_BYTES = 1 << 20;
   private static final String LOCK = "lock";
   private static final String FORMAT = "format";
   private static final String RUN = "run.json";
@@ -201,6 +203,20 @@ public final class DataDir implements AutoCloseable {
             hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null);
     AtomicFileWriter.write(
         path.resolve(RUN), AtomicFileWriter.SECRET, Json.write(run)); // It may hold passwords.
+  }
+
+  /** Waits until the disk has room for what {@code run} records at its start. */
+  public void awaitRoom() throws InterruptedException {
+    Path draft = path.resolve(RUN + ".new");
+    new Retry("waiting for room in " + path)
+        .run(
+            unused -> {
+              try {
+                Files.write(draft, new byte[ROOM_BYTES]);
+              } finally {
+                Files.deleteIfExists(draft);
+              }
+            });
   }
 
   /** Records the URIs of the file that {@code run}'s options have overridden. */

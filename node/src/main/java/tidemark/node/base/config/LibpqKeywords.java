@@ -41,6 +41,10 @@ final class LibpqKeywords {
   private static final Set<String> REFUSED =
       words("sslcrl sslcrldir sslcertmode requirepeer ssl_min_protocol_version");
 
+  /** With these values they ask for nothing that the driver does not do. */
+  private static final Map<String, String> HARMLESS =
+      Map.of("sslcertmode", "allow", "ssl_min_protocol_version", "TLSv1.2");
+
   private static final Map<String, String> ODD_VARIABLES =
       Map.of("dbname", "PGDATABASE", "connect_timeout", "PGCONNECT_TIMEOUT");
 
@@ -63,6 +67,7 @@ final class LibpqKeywords {
         variable(variableOf(keyword)).ifPresent(value -> keywords.putIfAbsent(keyword, value));
       }
     }
+    HARMLESS.forEach(keywords::remove);
     keywords.keySet().forEach(LibpqKeywords::checkKnown);
     addFiles(keywords);
     addHost(keywords);

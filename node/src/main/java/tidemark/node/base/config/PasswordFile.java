@@ -1,5 +1,6 @@
 package tidemark.node.base.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,8 @@ final class PasswordFile {
         return List.of();
       } else if (Files.getPosixFilePermissions(file).stream()
           .allMatch(permission -> permission.name().startsWith("OWNER"))) {
-        return Files.readAllLines(file);
+        // As in libpq, a byte that is not UTF-8 spoils only its own line.
+        return new String(Files.readAllBytes(file), UTF_8).lines().toList();
       }
       IGNORED.warn("%s is ignored, since others may read it; run: chmod 600 %1$s".formatted(file));
     } catch (IOException e) {

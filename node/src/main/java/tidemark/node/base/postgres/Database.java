@@ -145,8 +145,7 @@ public final class Database {
    */
   private Connection connect(Scope scope, DriverSettings settings) throws SQLException {
     try {
-      return scope.ownConnection(
-          DriverManager.getConnection(settings.url(), settings.properties()));
+      return logIn(scope, settings);
     } catch (SQLException e) {
       // The failure is only that of the last host.
       if (!"25006".equals(e.getSQLState()) && !uri.hasSeveralHosts()) {
@@ -157,13 +156,26 @@ public final class Database {
       settings
           .properties()
           .put("hostRecheckSeconds", "-1"); // Or it skips the hosts it has just tried.
-      Connection connection =
-          scope.ownConnection(DriverManager.getConnection(settings.url(), settings.properties()));
+      Connection connection = logIn(scope, settings);
       if (uri.hasSeveralHosts() && !isDatabaseReadOnly(new Session(connection))) {
         connection.close();
         throw e;
       }
       return connection;
+    }
+  }
+
+  /** The driver logs in with Java's time zone, which the server may not know. */
+  private static Connection logIn(Scope scope, DriverSettings settings) throws SQLException {
+    try {
+      return scope.ownConnection(DriverManager.getConnection(settings.url(), settings.properties()));
+    } catch (SQLException e) {
+      if (!"22023".equals(e.getSQLState()) || !firstLine(e).contains("TimeZone") || ZonelessLogin.isIn(settings.properties())) {
+        throw e;
+      }
+      ZonelessLogin.configure(settings.properties());
+      settings.properties().put("hostRecheckSeconds", "-1");
+      return logIn(scope, settings);
     }
   }
 
@@ -237,13 +249,18 @@ public final class Database {
           case PoolerCheck.SHARED_SESSIONS ->
               "Give Tidemark the server's own address, or a pool in session mode.";
           case "42501" -> "Connect as a user with more rights.";
-          default ->
-              failure.getMessage() != null
-                      && failure.getMessage().matches("(?s).*(SSL|ertificate|PgjdbcHostname).*")
-                  ? "Check sslmode and sslrootcert, and that the server's certificate names this host."
-                  : "Check the host and port, and that the server is running.";
+          default -> hintFor(String.valueOf(failure.getMessage()));
         };
     return new Problem("cannot use the " + role + " at " + uri, reason(failure), hint);
+  }
+
+  private static String hintFor(String message) {
+    if (message.contains("SSL key file")) {
+      return "Check sslkey. A key in PEM must not be encrypted; \"openssl pkcs8 -topk8 -nocrypt\" decrypts it.";
+    }
+    return message.matches("(?s).*(SSL|ertificate|PgjdbcHostname).*")
+        ? "Check sslmode and sslrootcert, and that the server's certificate names this host."
+        : "Check the host and port, and that the server is running.";
   }
 
   /**

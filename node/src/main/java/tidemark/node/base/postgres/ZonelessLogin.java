@@ -30,6 +30,10 @@ public final class ZonelessLogin {
 
   private ZonelessLogin() {}
 
+  static boolean isIn(Properties driver) {
+    return PlainSockets.class.getName().equals(driver.getProperty("socketFactory"));
+  }
+
   static void configure(Properties driver) {
     driver.put("socketFactory", PlainSockets.class.getName());
     Object wrapped = driver.put("sslfactory", TlsSockets.class.getName());

@@ -1,5 +1,6 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.base.task.Task;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -52,7 +53,8 @@ final class RunCommand implements Callable<Integer> {
     listen.secure(given, DataDir.member(dataDir, 0));
     boolean resuming = DataDir.wasUsed(dataDir);
     if (!resuming) {
-      awaitDatabases(given);
+      // Nothing is written meanwhile, so an address that was mistyped can simply be corrected.
+      awaitUnlessStopped(() -> Preflight.awaitPassing(given));
     }
     try (Scope scope = new Scope()) {
       ReplicaAdvisoryLock.take(scope, given.replica(), resuming);
@@ -61,12 +63,11 @@ final class RunCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Nothing is written meanwhile, so an address that was mistyped can simply be corrected. */
-  private static void awaitDatabases(Config given) throws InterruptedException {
+  private static void awaitUnlessStopped(Task wait) throws Exception {
     Thread onSignal = new Thread(() -> Runtime.getRuntime().halt(0));
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
-      Preflight.awaitPassing(given);
+      wait.run();
     } finally {
       Runtime.getRuntime().removeShutdownHook(onSignal);
     }
@@ -82,6 +83,7 @@ final class RunCommand implements Callable<Integer> {
         Preflight.checkResuming(given)
             .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
       }
+      awaitUnlessStopped(folder::awaitRoom);
       folder.saveOverridden(databases.overridden(location));
       Config config = folder.assignPorts(scope, given);
       NodeConfig self = config.members().get(0);

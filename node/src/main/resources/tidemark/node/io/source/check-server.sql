@@ -9,6 +9,9 @@ FROM (
        'Run: ALTER SYSTEM SET wal_level = logical; and restart the server. '
        'A hosted service has a setting in its console instead:'
          || ' rds.logical_replication on RDS and Aurora, cloudsql.logical_decoding on Cloud SQL, wal_level on Azure.'),
+    (EXISTS (SELECT FROM pg_settings WHERE name = 'output_plugin_libraries' AND setting !~ '[[:<:]]pgoutput[[:>:]]'),
+     'the source does not allow the output plugin pgoutput', 'It is not in output_plugin_libraries.',
+     'Add pgoutput to that setting, and reload the server''s configuration.'),
     (pg_is_in_recovery(),
      'the source is a standby', 'Tidemark has to create a publication there.', 'Name the primary as the source.'),
     (NOT ? AND (SELECT count(*) FROM pg_replication_slots) >= current_setting('max_replication_slots')::int,

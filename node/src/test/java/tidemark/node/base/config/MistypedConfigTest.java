@@ -1,5 +1,6 @@
 package tidemark.node.base.config;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +47,21 @@ class MistypedConfigTest {
     assertThatThrownBy(() -> DatabaseUri.parse(text, Map.of()))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void aCommentInAnotherEncodingDoesNotHideThePasswords() throws IOException {
+    Path file = Files.writeString(folder.resolve("pgpass"), "# für\n*:*:*:*:hunter2\n", ISO_8859_1);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+
+    assertThat(PasswordFile.find(file, List.of("h", "1", "d", "u"))).contains("hunter2");
+  }
+
+  @Test
+  void aRefusedKeywordMayHaveItsDefault() {
+    assertThat(DatabaseUri.parse("host=h sslcertmode=allow ssl_min_protocol_version=TLSv1.2", Map.of()))
+        .isEqualTo(DatabaseUri.parse("host=h", Map.of()));
+    assertThatThrownBy(() -> DatabaseUri.parse("host=h sslcertmode=require", Map.of())).hasMessageContaining("sslcertmode");
   }
 
   @Test

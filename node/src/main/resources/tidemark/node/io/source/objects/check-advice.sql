@@ -10,6 +10,11 @@ SELECT 'the source is run by Patroni, which drops replication slots that it does
   'Make sure that "patronictl edit-config" has this line: ignore_slots: [{type: logical, plugin: pgoutput}]'
 WHERE EXISTS (SELECT FROM pg_stat_activity WHERE application_name ^@ 'Patroni')
 UNION ALL
+(SELECT 'a prepared transaction on the source holds up any new replication slot, and so the initial sync',
+   format('%L was prepared in the database %I at %s.', gid, database, date_trunc('second', prepared)),
+   'If it was forgotten, end it there with COMMIT PREPARED or ROLLBACK PREPARED.'
+ FROM pg_prepared_xacts WHERE prepared < now() - interval '1 s' ORDER BY prepared LIMIT 1)
+UNION ALL
 SELECT message,
   format(
     'The tables are: %s%s.', array_to_string(names[:5], ', '),
@@ -31,6 +36,19 @@ FROM (
        SELECT oid::regclass::text FROM pg_class
        WHERE relkind = 'm' AND relnamespace::regnamespace::text !~ '^tidemark_' ORDER BY 1),
      'Create and refresh them there yourself.'),
+    ('tables that belong to an extension are not replicated',
+     ARRAY(
+       SELECT c.oid::regclass::text FROM pg_depend JOIN pg_class c ON c.oid = objid
+       WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND relkind IN ('r', 'p') ORDER BY 1),
+     'If your tables need rows that you have added there, such as an SRID in spatial_ref_sys, add them on the replica.'),
+    ('some indexes need an extension, and are left out if the replica lacks it',
+     ARRAY(
+       SELECT DISTINCT format('%s (%s)', indrelid::regclass, extname)
+       FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid JOIN pg_opclass o ON o.oid = objid
+       JOIN pg_index ON o.oid = ANY (indclass) JOIN ({selected}) c ON c.oid = indrelid
+       -- One that brings the column's type is installed with that.
+       WHERE classid = 'pg_opclass'::regclass AND deptype = 'e' AND opcintype < 16384 ORDER BY 1),
+     'Run CREATE EXTENSION on each copy, with the same schema as on the source.'),
     ('unlogged and foreign tables are not replicated',
      ARRAY(
        SELECT c.oid::regclass::text FROM ({selected}) c

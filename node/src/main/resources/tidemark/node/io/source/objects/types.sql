@@ -99,7 +99,7 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
           'DO %L',
           format(
             'DECLARE why text := ''its version there lacks the type''; '
-            'BEGIN BEGIN CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE;'
+            'BEGIN BEGIN %7$sCREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE;'
             ' IF to_regtype(%3$L) IS NULL THEN ALTER EXTENSION %1$I SET SCHEMA %2$s; END IF;'
             ' EXCEPTION WHEN feature_not_supported OR undefined_file OR insufficient_privilege OR '
             'object_not_in_prerequisite_state'
@@ -119,7 +119,18 @@ entries AS (SELECT oid, max(depth) AS depth FROM used GROUP BY oid), types AS MA
             format(
               'type %s belongs to the extension %s on the source, but the replica has another type of that name.'
               ' Rename or drop the type on the replica.',
-              name, extname)))
+              name, extname),
+            -- CASCADE would put the extensions that this one requires into its own schema.
+            (SELECT string_agg(
+                 format(
+                   'IF to_regnamespace(%2$L) IS NULL THEN CREATE SCHEMA %2$s; END IF;'
+                   ' CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE; ',
+                   required.extname, required.extnamespace::regnamespace),
+                 '' ORDER BY required.oid)
+             FROM pg_extension own JOIN pg_depend ON classid = own.tableoid AND objid = own.oid
+             JOIN pg_extension required ON refclassid = required.tableoid AND required.oid = refobjid
+             WHERE own.extname = y.extname AND required.extnamespace <> own.extnamespace
+               AND required.extname <> 'plpgsql')))
         WHEN typtype = 'e' THEN format(
           'CREATE TYPE %s AS ENUM (%s)', name,
           (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum

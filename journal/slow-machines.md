@@ -1,0 +1,35 @@
+# Moving a role from a slow or half-cut machine
+
+## The problem
+A leader was replaced only for its silence. A capture that was cut off from the source or had a narrow link, a gate that was cut off from the heads, and a head with a slow disk
+all kept their roles beside healthy spares. The lag grew for as long as the fault lasted, and the status blamed the database.
+
+## Options
+Only the last was built.
+
+| Option | Against |
+|---|---|
+| A leader resigns when it makes no progress | Every outage of a database, lock or large transaction would rotate the leaders |
+| All nodes always time all servers | A hundred nodes and copies are 10,000 connections, and noise could move a role while nothing is wrong |
+| Each node judges itself from the others' reports | It does not know the lag, and two can step back together |
+| **The gate asks for timings when something is held up, and demotes a node that does far worse than another** | The question costs about 2 s more |
+
+`NodeComparison` decides. Its verdicts and the nodes' reports go through ZooKeeper, so a gate can demote itself and its successor knows. A demoted leader resigns, and a demoted apply
+node leaves the gate. Safety is not involved: these are the takeovers that a kill causes. A demoted node still takes a lead that no other has taken for 3 s.
+
+## Not moving back and forth
+- The suspect's *fastest* of seven answers is compared with the other's *median*. A pause for garbage collection, or one lucky answer, changes neither.
+- The other must be far worse with no server. Silence weighs more than slowness.
+- Work can be what makes a link slow, and an idle narrow link is quick. So a slow node stays demoted until there have been ten minutes without lag, and is no candidate
+  meanwhile. If every link is too narrow, the role visits each node once, and stays with the last.
+- A server that is full or shutting down answers only those that are connected already, so its refusal counts as "unknown".
+
+Heads are compared in the same way by the time of a commit (`HeadCommitTimes`). Spares commit only while the active head is slow.
+
+## What went wrong
+- The simulation moved a healthy head after 3.7 s: the start of an action was never recorded.
+- A head that had been left lost its timings with its session, so the status did not name it. The scenario found that.
+
+## Not covered
+Links to the bookies are not timed, so a capture that loses only those keeps its role. Nodes are not compared during the initial sync. A link that is too narrow but queues
+for less than 20 ms is not noticed. In the simulation only gates are demoted, and only for silence.

@@ -1,0 +1,47 @@
+# Two of three nodes are enough
+
+## The problem
+A server [distrusts its disk at every start](old-disks.md), until both its peers have answered. So a clean restart beside a dead node, or a power cut that one
+node did not survive, stopped replication until the third was back. With two heads it stopped reads too. Replacing a dead node under a new name stopped capture for good.
+
+## What no design can do
+A and B commit something while C lags. A dies, and B returns with an image from just before. B and C then agree perfectly. Only a third party that heard
+of the write *before it was acknowledged* could tell, and that would put another round trip on every commit's way. So the choice is how small a rollback may go unseen.
+
+## Options
+All but the last were ruled out by reasoning, and not built.
+
+| Option | Against |
+|---|---|
+| Trust two disks, and make new queues if frames turn out to be lost | A node with an old disk votes. Behind a stalled site, the source has released that WAL |
+| A seal that a clean stop leaves with a peer | Exact, but of no use after a crash or a power cut |
+| A counter in shared memory, which outlives the process and not the disk | Of no use after a reboot, or in a container |
+| ZooKeeper's epoch on the source | Blind to a rollback within one epoch, which lasts for weeks, and to the bookies. Readers would wait for the source |
+| Wait for all servers that are in sync, and record that set outside | Exact, but each commit waits for the slowest of three disks |
+| **Each server counts heartbeats on its disk, and the copies witness the count** | A rollback of less than one heartbeat passes |
+
+## How it works
+`DiskHeartbeats` decides, and `WitnessedDisk` does the I/O. The count is synced, and then told, four times a second.
+
+- A server counts only once it has caught up or is proven, so an old disk cannot make itself current.
+- Each role has its own file, among its data. So one folder that is restored or emptied alone is noticed.
+- A disk that is more than 15 s *ahead* of the witnesses proves nothing. Otherwise, after a replica had been down for a day, any image of that day would pass.
+- The peers stay the first choice, since their proof is exact. The witnesses count only after ZooKeeper has waited 2 s for votes, or a bookie 1 s for one ledger.
+- The witnesses keep the count in a sequence. A row would leave four versions a second behind each long report.
+
+**What passes wrongly:** a disk that has lost only what came after its last witnessed heartbeat, or an image from the 15 s after the witnesses fell silent. It matters only if the
+third node is dead and the second lacks those writes too. That is then the case of [two bad disks](old-disks.md#what-cannot-be-detected): capture finds the loss and
+makes new queues, from WAL that the source keeps for up to 256 MB behind the gate. Until it has, the gate can be lower than what was published, so a replica
+that *also* has an old disk could open too early.
+
+## Replacing and stopping a node
+Once a restart beside a dead node works, a replacement is two such restarts with a new file. Two more things were needed:
+
+- A ZooKeeper server's id was its place in the file, so the others' ids changed when the new name sorted differently. It now follows from the name.
+- A killed bookie stays registered for 20 s, and new ledgers were placed on it. In the first run all nodes were shown as safe to stop, one was killed, and capture waited for good. A
+  node now counts as catching up for as long as a bookie is registered that its file lacks.
+
+ZooKeeper's own reconfiguration would spare the restarts, but every node reads its file only once, for elections and certificates too. That was not built, and nor were commands for it.
+
+A node that stopped gave up its roles and its ZooKeeper server in the same instant. The successors then lost their connection amid the takeover, and began again. Now it resigns first, and
+waits until the status shows the gate moving under the others. A first limit of 2.5 s for that was too short on busy cores.
