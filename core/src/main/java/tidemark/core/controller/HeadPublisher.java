@@ -160,7 +160,9 @@ final class HeadPublisher {
       commitTimes.committed(head.getAsInt(), step.since(startedNanos));
     }
     if (answer instanceof HeadEvent.Failed failed) {
-      if (successor.isEmpty()) { head.ifPresent(commitTimes::sessionFailed); }
+      if (successor.isEmpty()) {
+        head.ifPresent(commitTimes::sessionFailed);
+      }
       phase = Phase.DISCONNECTED;
       failure = failed.reason();
       session = Optional.empty();

@@ -79,7 +79,8 @@ public final class Candidate {
     observed = Optional.of(observation);
     observedNanos = nowNanos;
     latestTerm = observation.term().number();
-    if (demoted && nowNanos - unchangedSinceNanos < DEMOTED_SILENCES * timeouts.silence().toNanos()) {
+    if (demoted
+        && nowNanos - unchangedSinceNanos < DEMOTED_SILENCES * timeouts.silence().toNanos()) {
       return Decision.WAIT;
     }
     // An earlier process of this node is dead, since this one holds its data directory.

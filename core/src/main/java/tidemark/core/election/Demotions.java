@@ -1,6 +1,7 @@
 package tidemark.core.election;
 
 import java.util.List;
+
 /**
  * What the gate tells all nodes; see {@link NodeComparison}.
  *

@@ -1,9 +1,10 @@
 package tidemark.core.election;
 
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
+
 /**
  * Tells a disk that was only switched off from an old one, so that a ZooKeeper server or bookie can
  * start while one of its peers is dead.

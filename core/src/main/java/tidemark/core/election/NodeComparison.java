@@ -1,12 +1,12 @@
 package tidemark.core.election;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.HashMap;
-import java.time.Duration;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tidemark.core.election.Demotions.Demotion;
 
@@ -34,8 +34,8 @@ public final class NodeComparison {
 
   /** One node's measurements. It lacks the servers that the node cannot judge yet. */
   public record Report(Map<String, ResponseTime> byServer) {
- public static final Report EMPTY = new Report(Map.of());
-}
+    public static final Report EMPTY = new Report(Map.of());
+  }
 
   private record Post(String node, String role) {}
 
@@ -53,7 +53,8 @@ public final class NodeComparison {
     this.groups = groups;
     servers = new LinkedHashSet<>(inForce.servers());
     for (Demotion each : inForce.demotions()) {
-      if (groups.stream().anyMatch(it -> it.role().equals(each.role()) && it.nodes().contains(each.node()))) {
+      if (groups.stream()
+          .anyMatch(it -> it.role().equals(each.role()) && it.nodes().contains(each.node()))) {
         demoted.put(new Post(each.node(), each.role()), each);
       }
     }
@@ -104,7 +105,8 @@ public final class NodeComparison {
       return;
     }
     long due = nowNanos - dueNanos.computeIfAbsent(post, unused -> nowNanos);
-    if (due >= (wanted.isPresent() ? PATIENCE_NANOS : wasSlow ? SLOW_RECOVERY_NANOS : RECOVERY_NANOS)) {
+    if (due
+        >= (wanted.isPresent() ? PATIENCE_NANOS : wasSlow ? SLOW_RECOVERY_NANOS : RECOVERY_NANOS)) {
       dueNanos.remove(post);
       wanted.ifPresentOrElse(it -> demoted.put(post, it), () -> demoted.remove(post));
     }
@@ -115,24 +117,35 @@ public final class NodeComparison {
     if (!troubled.isEmpty() || !demoted.isEmpty()) {
       troubleNanos = nowNanos;
     }
-    if (nowNanos - troubleNanos > RECOVERY_NANOS || (servers.size() >= MOST_SERVERS && demoted.isEmpty())) {
+    if (nowNanos - troubleNanos > RECOVERY_NANOS
+        || (servers.size() >= MOST_SERVERS && demoted.isEmpty())) {
       servers.retainAll(troubled);
     }
-    troubled.stream().takeWhile(unused -> servers.size() < MOST_SERVERS).forEachOrdered(servers::add);
+    troubled.stream()
+        .takeWhile(unused -> servers.size() < MOST_SERVERS)
+        .forEachOrdered(servers::add);
   }
 
-  private boolean isCutOffBeside(Peers peers, String node, String rival, Map<String, Report> reports) {
+  private boolean isCutOffBeside(
+      Peers peers, String node, String rival, Map<String, Report> reports) {
     return compare(peers, node, rival, reports).filter(it -> !it.isSlow()).isPresent();
   }
 
   /** Present if the rival does better. Silence weighs more than any slowness. */
-  private Optional<Demotion> compare(Peers peers, String node, String rival, Map<String, Report> reports) {
+  private Optional<Demotion> compare(
+      Peers peers, String node, String rival, Map<String, Report> reports) {
     Map<String, ResponseTime> ours = reports.get(node).byServer();
     Map<String, ResponseTime> theirs = reports.get(rival).byServer();
     List<String> known =
-        servers.stream().filter(peers.servers()::contains).filter(ours::containsKey).filter(theirs::containsKey).toList();
-    List<String> worse = known.stream().filter(it -> ours.get(it).isFarWorseThan(theirs.get(it))).toList();
-    List<String> better = known.stream().filter(it -> theirs.get(it).isFarWorseThan(ours.get(it))).toList();
+        servers.stream()
+            .filter(peers.servers()::contains)
+            .filter(ours::containsKey)
+            .filter(theirs::containsKey)
+            .toList();
+    List<String> worse =
+        known.stream().filter(it -> ours.get(it).isFarWorseThan(theirs.get(it))).toList();
+    List<String> better =
+        known.stream().filter(it -> theirs.get(it).isFarWorseThan(ours.get(it))).toList();
     Optional<String> silent = worse.stream().filter(it -> ours.get(it).isSilent()).findFirst();
     if (silent.isPresent() && better.stream().noneMatch(it -> theirs.get(it).isSilent())) {
       String reason = "it gets no answer from %s, though %s does".formatted(silent.get(), rival);
@@ -143,7 +156,11 @@ public final class NodeComparison {
     String server = worse.get(0);
     String reason =
         "an answer from %s took it %d ms, and %s %d ms"
-            .formatted(server, ours.get(server).fastestMillis(), rival, theirs.get(server).fastestMillis());
+            .formatted(
+                server,
+                ours.get(server).fastestMillis(),
+                rival,
+                theirs.get(server).fastestMillis());
     return Optional.of(new Demotion(node, peers.role(), true, reason));
   }
 }

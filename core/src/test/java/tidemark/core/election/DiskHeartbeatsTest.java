@@ -1,19 +1,29 @@
 package tidemark.core.election;
 
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.Test;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class DiskHeartbeatsTest {
   private static final long LATER = Duration.ofSeconds(3).toNanos();
 
   @ParameterizedTest
-  @CsvSource({"100, 100, true", "101, 100, true", "99, 100, false", "0, 100, false", "0, 0, false", "5, 0, false", "900, 100, false"})
+  @CsvSource({
+    "100, 100, true",
+    "101, 100, true",
+    "99, 100, false",
+    "0, 100, false",
+    "0, 0, false",
+    "5, 0, false",
+    "900, 100, false"
+  })
   void aDiskIsCurrentOnlyIfAWitnessSawItStop(long found, long witnessed, boolean current) {
     DiskHeartbeats disk = new DiskHeartbeats(found, 1);
     assertThat(disk.isCurrent(LATER)).isFalse();

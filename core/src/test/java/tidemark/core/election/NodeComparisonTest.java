@@ -1,14 +1,16 @@
 package tidemark.core.election;
 
-import java.time.Duration;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.Set;
+
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
-import java.util.HashMap;
+
 class NodeComparisonTest {
   private static final long STEP_NANOS = Duration.ofMillis(500).toNanos();
   private static final List<String> NODES = List.of("n1", "n2", "n3");
@@ -32,7 +34,8 @@ class NodeComparisonTest {
 
   @Test
   void aLeaderThatIsCutOffGivesWayAndIsASpareOnceMended() {
-    play(5, (node, server) -> node.equals("n1") && server.equals("b") ? ResponseTime.SILENT : QUICK);
+    play(
+        5, (node, server) -> node.equals("n1") && server.equals("b") ? ResponseTime.SILENT : QUICK);
     assertThat(inForce.demotions())
         .extracting(Demotions.Demotion::reason)
         .containsExactly("it gets no answer from b, though n2 does");
@@ -52,7 +55,9 @@ class NodeComparisonTest {
 
   @Test
   void nodesThatEachLackAServerMoveNothing() {
-    play(600, (node, server) -> node.equals("n1") == server.equals("a") ? ResponseTime.SILENT : QUICK);
+    play(
+        600,
+        (node, server) -> node.equals("n1") == server.equals("a") ? ResponseTime.SILENT : QUICK);
 
     assertThat(leaders).containsExactly("n1");
   }
@@ -81,10 +86,12 @@ class NodeComparisonTest {
         inForce.servers().forEach(server -> times.put(server, network.apply(node, server)));
         reports.put(node, new NodeComparison.Report(times));
       }
-      boolean lags = SERVERS.stream().anyMatch(server -> !network.apply(leader(), server).equals(QUICK));
+      boolean lags =
+          SERVERS.stream().anyMatch(server -> !network.apply(leader(), server).equals(QUICK));
       inForce = comparison.review(lags ? SERVERS : List.of(), lags, reports, now);
       if (inForce.has(leader(), "gate")) {
-        leaders.add(NODES.stream().filter(node -> !inForce.has(node, "gate")).findFirst().orElseThrow());
+        leaders.add(
+            NODES.stream().filter(node -> !inForce.has(node, "gate")).findFirst().orElseThrow());
         comparison = new NodeComparison(PEERS, inForce, now);
       }
     }

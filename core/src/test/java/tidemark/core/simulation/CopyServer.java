@@ -465,7 +465,7 @@ final class CopyServer extends Server {
             || sabotage == Sabotage.COPIES_SERVE_ANY_LSN);
   }
 
-  /** {@code tidemark_data.current_fence}. */
+  /** {@code tidemark_data.fresh_fence}. */
   boolean vouchesFor(long epoch) {
     return isUp() && isBuilt() && epoch == number(Column.FENCE) && fencedSince == starts();
   }

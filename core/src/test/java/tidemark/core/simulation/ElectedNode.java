@@ -1,10 +1,10 @@
 package tidemark.core.simulation;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tidemark.core.election.Candidate;
 import tidemark.core.election.ElectionTimeouts;
 import tidemark.core.election.LeaderLease;

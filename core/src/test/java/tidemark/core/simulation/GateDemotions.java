@@ -1,12 +1,13 @@
 package tidemark.core.simulation;
 
-import java.util.List;
 import java.util.HashMap;
-import tidemark.core.election.ResponseTime;
+import java.util.List;
 import java.util.Map;
-import tidemark.core.election.Demotions;
 import java.util.Set;
+import tidemark.core.election.Demotions;
 import tidemark.core.election.NodeComparison;
+import tidemark.core.election.ResponseTime;
+
 /**
  * Runs the production {@link NodeComparison} over the gates, as {@code Demoter} and {@code
  * DemotionWatch} do. Here the reports take no time, and all servers are always in question.
@@ -49,14 +50,17 @@ final class GateDemotions {
     if (reports.containsKey(term.host.name())) {
       inForce =
           byTerm
-              .computeIfAbsent(term, unused -> new NodeComparison(List.of(peers), inForce, term.nanos()))
+              .computeIfAbsent(
+                  term, unused -> new NodeComparison(List.of(peers), inForce, term.nanos()))
               .review(names, true, reports, term.nanos());
     }
   }
 
   private NodeComparison.Report reportOf(Host host) {
     Map<String, ResponseTime> times = new HashMap<>();
-    servers.forEach(server -> times.put(server.toString(), reaches(host, server) ? QUICK : ResponseTime.SILENT));
+    servers.forEach(
+        server ->
+            times.put(server.toString(), reaches(host, server) ? QUICK : ResponseTime.SILENT));
     return new NodeComparison.Report(times);
   }
 

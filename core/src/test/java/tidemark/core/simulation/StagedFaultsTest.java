@@ -171,12 +171,14 @@ class StagedFaultsTest {
     return scenario(1, shards, queueCapBytes, List.of(sites));
   }
 
-  private static Scenario scenario(int candidates, int shards, int queueCapBytes, List<Scenario.SiteLayout> sites) {
+  private static Scenario scenario(
+      int candidates, int shards, int queueCapBytes, List<Scenario.SiteLayout> sites) {
     List<Integer> both = List.of(0, 1);
     return new Scenario(
         Scenario.Kind.CLUSTER,
         new RoutingPlan(Lsn.ZERO, 2, shards, Map.of(1, both, 2, both, 3, both)),
-sites, candidates,
+        sites,
+        candidates,
         /* applyNodesPerSite= */ 1,
         /* applyNodesNameSites= */ true,
         new Capture.Settings(PLENTY, PLENTY, PLENTY, queueCapBytes, true),

@@ -1,26 +1,27 @@
 package tidemark.it.commands;
 
-import java.sql.SQLException;
-import java.nio.file.Files;
-import tidemark.it.fixture.Servers;
-import tidemark.it.fixture.Replication;
-import org.apache.commons.io.file.PathUtils;
-import tidemark.lab.rig.Jvm;
-import tidemark.lab.rig.Scratch;
-import tidemark.lab.rig.Postgres;
-import tidemark.it.fixture.OpenTransaction;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import static tidemark.it.fixture.Replication.eventually;
-import tidemark.lab.rig.ChildProcess;
-import tidemark.node.command.cli.Tidemark;
-import tidemark.it.fixture.SideBySide;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+import static tidemark.it.fixture.Replication.eventually;
+
 import java.io.IOException;
-import tidemark.lab.rig.Database;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Jvm;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+import tidemark.node.command.cli.Tidemark;
 
 /** What Tidemark finds on its machine and its servers is named or waited out, and ends nothing. */
 class SurroundingsTest {
@@ -36,12 +37,16 @@ class SurroundingsTest {
           TABLE,
           "CREATE EXTENSION pg_trgm; CREATE INDEX ON t USING gin (v gin_trgm_ops)",
           "CREATE TABLE outbox (); ALTER EXTENSION pg_trgm ADD TABLE outbox");
-      server.database("postgres").execute("BEGIN; CREATE TABLE u (); PREPARE TRANSACTION 'forgotten'", "SELECT pg_sleep(1)");
+      server
+          .database("postgres")
+          .execute(
+              "BEGIN; CREATE TABLE u (); PREPARE TRANSACTION 'forgotten'", "SELECT pg_sleep(1)");
       List<String> command =
           Jvm.command(
               List.of("-Duser.timezone=IST"),
               Tidemark.class.getName(),
-              List.of("check", "--source=" + source.uri(), "--replica=" + Servers.newDatabase().uri()));
+              List.of(
+                  "check", "--source=" + source.uri(), "--replica=" + Servers.newDatabase().uri()));
 
       try (OpenTransaction patroni = OpenTransaction.on(source, "BEGIN")) {
         patroni.execute("SET application_name = 'Patroni heartbeat'");
@@ -68,7 +73,9 @@ class SurroundingsTest {
     }
   }
 
-  /** A file that cannot be written stands for the full disk, and an idle session for the dead one. */
+  /**
+   * A file that cannot be written stands for the full disk, and an idle session for the dead one.
+   */
   @SideBySide
   @Test
   void runWaitsForItsDiskAndIsNotStoppedByItsOwnDeadSessions() throws IOException, SQLException {

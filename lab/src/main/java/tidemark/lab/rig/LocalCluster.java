@@ -1,11 +1,11 @@
 package tidemark.lab.rig;
 
-import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +39,8 @@ public final class LocalCluster implements AutoCloseable {
   private volatile ClusterShape shape;
   private final Optional<Path> launcher;
   private final List<Database> heads;
-  private final Map<String, ChildProcess> nodes = Collections.synchronizedMap(new LinkedHashMap<>());
+  private final Map<String, ChildProcess> nodes =
+      Collections.synchronizedMap(new LinkedHashMap<>());
   private final Map<String, String> settings;
   private final Map<String, Map<String, String>> ownSettings;
   private final Map<String, Integer> pages = new HashMap<>();
@@ -184,13 +185,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Puts a new node in the place of a dead one in the cluster file, and starts it. */
   public void replace(String dead, String name) {
     List<ClusterShape.Node> all = new ArrayList<>(shape.nodes());
-    ClusterShape.Node old = all.stream().filter(it -> it.name().equals(dead)).findAny().orElseThrow();
+    ClusterShape.Node old =
+        all.stream().filter(it -> it.name().equals(dead)).findAny().orElseThrow();
     ClusterShape.Node node = new ClusterShape.Node(name, old.roles());
     all.set(all.indexOf(old), node);
     settings.keySet().removeIf(key -> key.startsWith("nodes." + dead + "."));
     settings.putAll(members(List.of(node)));
     writeConfigFile();
-    nodes.put(name, ChildProcess.start(scratch, name, commandLine(jvmOptions, MAIN_CLASS, arguments(node))));
+    nodes.put(
+        name,
+        ChildProcess.start(scratch, name, commandLine(jvmOptions, MAIN_CLASS, arguments(node))));
     shape = new ClusterShape(all);
   }
 

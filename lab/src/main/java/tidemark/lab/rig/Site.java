@@ -1,6 +1,5 @@
 package tidemark.lab.rig;
 
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.node.Json;
@@ -160,7 +160,8 @@ public final class Site implements AutoCloseable {
     settings.put(prefix + "heads", Json.write(uris(heads(), detour)));
     settings.put(
         prefix + "shards",
-        Json.write(IntStream.range(0, layout.shards()).mapToObj(i -> uris(copiesOf(i), detour)).toList()));
+        Json.write(
+            IntStream.range(0, layout.shards()).mapToObj(i -> uris(copiesOf(i), detour)).toList()));
     return settings;
   }
 

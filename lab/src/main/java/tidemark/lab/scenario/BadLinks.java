@@ -1,16 +1,17 @@
 package tidemark.lab.scenario;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.NodeConfig;
-import java.util.LinkedHashMap;
-import java.util.function.Consumer;
-import tidemark.lab.rig.CuttableProxy;
-import java.util.List;
 import tidemark.node.status.Status;
-import java.util.function.Predicate;
-import java.util.ArrayList;
+
 /** A machine stays alive, but its link to its databases is cut or narrow, and is not mended. */
 final class BadLinks {
   private static final double LAG_GOAL_SECONDS = 15;
@@ -20,13 +21,17 @@ final class BadLinks {
   /** A node that was slow gets no work for minutes, so those come last. */
   static Map<String, Consumer<ScenarioRun>> scripts() {
     Map<String, Consumer<ScenarioRun>> scripts = new LinkedHashMap<>();
-    for (NodeConfig.Role role : List.of(NodeConfig.Role.CAPTURE, NodeConfig.Role.GATE, NodeConfig.Role.APPLY)) {
+    for (NodeConfig.Role role :
+        List.of(NodeConfig.Role.CAPTURE, NodeConfig.Role.GATE, NodeConfig.Role.APPLY)) {
       // The heads use the gate's addresses of the copies.
-      CuttableProxy.Cut cut = role == NodeConfig.Role.GATE ? CuttableProxy.Cut.NODES : CuttableProxy.Cut.EVERYONE;
+      CuttableProxy.Cut cut =
+          role == NodeConfig.Role.GATE ? CuttableProxy.Cut.NODES : CuttableProxy.Cut.EVERYONE;
       scripts.put(role + "-half-cut", run -> spoil(run, role + "-half-cut", role, cut));
     }
     scripts.put("head-slow-link", BadLinks::slowHead);
-    scripts.put("capture-slow-link", run -> spoil(run, "capture-slow-link", NodeConfig.Role.CAPTURE, CuttableProxy.Cut.NARROW));
+    scripts.put(
+        "capture-slow-link",
+        run -> spoil(run, "capture-slow-link", NodeConfig.Role.CAPTURE, CuttableProxy.Cut.NARROW));
     return scripts;
   }
 
@@ -38,21 +43,41 @@ final class BadLinks {
         .databaseProxies();
   }
 
-  private static void spoil(ScenarioRun run, String name, NodeConfig.Role role, CuttableProxy.Cut cut) {
+  private static void spoil(
+      ScenarioRun run, String name, NodeConfig.Role role, CuttableProxy.Cut cut) {
     RoleMachines nodes = new NodeMachines(run, role);
     Machine node = oneAtWork(run, nodes);
-    spoil(run, name, node, cut, status ->
-        status.nodes().stream().anyMatch(it -> it.name().equals(node.name()) && String.valueOf(it.problem()).contains("leaves work")));
+    spoil(
+        run,
+        name,
+        node,
+        cut,
+        status ->
+            status.nodes().stream()
+                .anyMatch(
+                    it ->
+                        it.name().equals(node.name())
+                            && String.valueOf(it.problem()).contains("leaves work")));
   }
 
   private static void slowHead(ScenarioRun run) {
     SiteHeads heads = new SiteHeads(run);
     Machine head = oneAtWork(run, heads);
-    spoil(run, "head-slow-link", head, CuttableProxy.Cut.NARROW, status ->
-        heads.isReplaced(head) && status.warnings().toString().contains("cannot take over"));
+    spoil(
+        run,
+        "head-slow-link",
+        head,
+        CuttableProxy.Cut.NARROW,
+        status ->
+            heads.isReplaced(head) && status.warnings().toString().contains("cannot take over"));
   }
 
-  private static void spoil(ScenarioRun run, String name, Machine machine, CuttableProxy.Cut cut, Predicate<Status> namesIt) {
+  private static void spoil(
+      ScenarioRun run,
+      String name,
+      Machine machine,
+      CuttableProxy.Cut cut,
+      Predicate<Status> namesIt) {
     FaultEpisode.measure(
         run,
         name,
@@ -72,7 +97,9 @@ final class BadLinks {
   private static Machine oneAtWork(ScenarioRun run, RoleMachines all) {
     all.machines().forEach(all::awaitReady);
     List<Machine> found = new ArrayList<>();
-    run.await("one to be at work", () -> found.addAll(all.machines().stream().filter(all::isAtWork).limit(1).toList()));
+    run.await(
+        "one to be at work",
+        () -> found.addAll(all.machines().stream().filter(all::isAtWork).limit(1).toList()));
     return found.get(0);
   }
 }

@@ -1,7 +1,5 @@
 package tidemark.lab.scenario;
 
-import java.util.Map;
-import java.util.function.Consumer;
 import static tidemark.lab.scenario.Fault.CUT;
 import static tidemark.lab.scenario.Fault.EMPTY_DISK;
 import static tidemark.lab.scenario.Fault.FULL_DISK;
@@ -18,6 +16,8 @@ import static tidemark.lab.scenario.Fault.SLOW_DISK;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.ClusterShape;
@@ -92,8 +92,10 @@ final class FailoverScenario {
             .flatMap(role -> role.faults().stream().map(fault -> variant(role, List.of(fault))));
     List<Variant> variants = new ArrayList<>(single.toList());
     variants.addAll(List.of(lastBookieWithFrames(), blackout()));
-    BadLinks.scripts().forEach((name, script) -> variants.add(new Variant(name, BadLinks::prepare, script)));
-    ThreeNodes.scripts().forEach((name, script) -> variants.add(new Variant(name, ThreeNodes::prepare, script)));
+    BadLinks.scripts()
+        .forEach((name, script) -> variants.add(new Variant(name, BadLinks::prepare, script)));
+    ThreeNodes.scripts()
+        .forEach((name, script) -> variants.add(new Variant(name, ThreeNodes::prepare, script)));
     return variants;
   }
 

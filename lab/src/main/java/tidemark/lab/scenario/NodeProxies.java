@@ -1,14 +1,14 @@
 package tidemark.lab.scenario;
 
-import tidemark.lab.rig.Site;
-import java.util.function.UnaryOperator;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Site;
 import tidemark.node.base.config.NodeConfig;
 
 /**
@@ -60,7 +60,8 @@ final class NodeProxies implements AutoCloseable {
       UnaryOperator<String> detour = uri -> detour(node.name(), uri);
       switch (node.roles().get(0)) {
         case "capture" -> cluster.setFor(node.name(), "source", detour.apply(source));
-        case "gate", "apply" -> cluster.setFor(node.name(), SHARDS, site.settings(detour).get(SHARDS));
+        case "gate", "apply" ->
+            cluster.setFor(node.name(), SHARDS, site.settings(detour).get(SHARDS));
         default -> {}
       }
     }

@@ -92,7 +92,9 @@ final class ScenarioServers implements AutoCloseable {
       builder.jvmOption("-XX:TieredStopAtLevel=1");
     }
     needs.proxiedRole.ifPresent(role -> nodeProxies.role(builder, needs.shape, role, this::member));
-    if (needs.databaseProxies) { nodeProxies.databases(builder, needs.shape, source.loaded().uri(), site); }
+    if (needs.databaseProxies) {
+      nodeProxies.databases(builder, needs.shape, source.loaded().uri(), site);
+    }
     secondSite.ifPresent(builder::site);
     needs.settings.forEach(builder::set);
     if (needs.hasStatements && source.database().isPresent()) {

@@ -1,15 +1,16 @@
 package tidemark.lab.scenario;
 
-import java.util.Map;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.NodeConfig;
-import java.util.LinkedHashMap;
-import java.util.function.Consumer;
-import java.util.List;
 import tidemark.node.status.Status;
-import java.util.stream.Stream;
+
 /** Restarts and replacements in the usual cluster, of three nodes that have all roles. */
 final class ThreeNodes {
   private static final String SHAPE = "3xcoordination+queue+capture+gate+apply";
@@ -32,7 +33,11 @@ final class ThreeNodes {
     return needs.shape(ClusterShape.parse(SHAPE)).site(Site.Layout.of(needs.scale.pick(3, 1), 2));
   }
 
-  private static void add(Map<String, Consumer<ScenarioRun>> scripts, String name, double lagGoal, Consumer<ScenarioRun> script) {
+  private static void add(
+      Map<String, Consumer<ScenarioRun>> scripts,
+      String name,
+      double lagGoal,
+      Consumer<ScenarioRun> script) {
     scripts.put(
         name,
         run -> {
@@ -53,7 +58,9 @@ final class ThreeNodes {
     kill(run, nodes.get(0));
     run.awaitStatus(
         "no other node to be safe to stop",
-        status -> status.nodes().stream().allMatch(it -> !it.safeToStop() || it.name().equals(nodes.get(0).name())));
+        status ->
+            status.nodes().stream()
+                .allMatch(it -> !it.safeToStop() || it.name().equals(nodes.get(0).name())));
     restart(run, nodes.get(1));
     run.sheet().seconds("restart-beside-dead: follows again after", run.recover(run.now()), 15);
     Fault.KILL.undo(nodes.get(0));
@@ -112,7 +119,8 @@ final class ThreeNodes {
   private static void awaitRedundancy(ScenarioRun run) {
     run.awaitStatus(
         "every node to be safe to stop",
-        status -> status.nodes().stream().allMatch(Status.Node::safeToStop)
+        status ->
+            status.nodes().stream().allMatch(Status.Node::safeToStop)
                 && status.copies().stream().allMatch(copy -> copy.state().equals("following")));
   }
 

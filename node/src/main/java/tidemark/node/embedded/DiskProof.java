@@ -1,8 +1,9 @@
 package tidemark.node.embedded;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import tidemark.node.base.task.Scope;
+
 /** What is known of a server's disk, for one run of that server. */
 public interface DiskProof {
   /** For a server that has only its peers to go by. */

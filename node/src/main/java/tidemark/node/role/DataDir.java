@@ -1,6 +1,5 @@
 package tidemark.node.role;
 
-import tidemark.node.base.task.Retry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -29,6 +28,7 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.AtomicFileWriter;
 import tidemark.node.base.security.CertificateAuthority;
 import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.physical.StoredCatalogs;

@@ -1,16 +1,14 @@
 package tidemark.node.role;
 
-import tidemark.node.base.task.Task;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CountDownLatch;
-import java.util.List;
-import tidemark.node.role.demotion.DemotionWatch;
-import java.util.ArrayList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -24,6 +22,7 @@ import tidemark.node.base.postgres.PrimaryWatch;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.upgrade.Upgrade;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
@@ -34,6 +33,7 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.role.apply.ApplyRole;
 import tidemark.node.role.capture.CaptureRole;
+import tidemark.node.role.demotion.DemotionWatch;
 import tidemark.node.role.gate.GateRole;
 import tidemark.node.role.queue.QueueServer;
 import tidemark.node.role.reopen.HeadReopener;
@@ -63,7 +63,7 @@ public final class Node {
     Scope servers = new Scope();
     Scope roles = new Scope();
     AtomicReference<Task> handOver = new AtomicReference<>(() -> {});
-Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
+    Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
       if (listen.isPresent()) {
@@ -115,7 +115,12 @@ Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
     }
     Optional<BooleanSupplier> inQuorum =
         self.roles().contains(NodeConfig.Role.COORDINATION)
-            ? Optional.of(EmbeddedZooKeeper.start(servers, config, self, WitnessedDisk.of(config, self, NodeConfig.Role.COORDINATION)))
+            ? Optional.of(
+                EmbeddedZooKeeper.start(
+                    servers,
+                    config,
+                    self,
+                    WitnessedDisk.of(config, self, NodeConfig.Role.COORDINATION)))
             : Optional.empty();
     ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(config));
     LedgerClient ledgers = servers.own(new LedgerClient(config, zooKeeper));
@@ -137,16 +142,19 @@ Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
       switch (role) {
         case COORDINATION -> caughtUp.add(inQuorum.orElseThrow());
         case QUEUE -> {
-          QueueServer queue = new QueueServer(config, self, ledgers, WitnessedDisk.of(config, self, role));
+          QueueServer queue =
+              new QueueServer(config, self, ledgers, WitnessedDisk.of(config, self, role));
           roles.spawn("queue", queue::run);
           caughtUp.add(queue::hasCaughtUp);
         }
         case CAPTURE ->
             roles.spawn(
                 "capture",
-                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
+                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer, isDemoted)
+                    ::run);
         case GATE ->
-            roles.spawn("gate", new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
+            roles.spawn(
+                "gate", new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
         case APPLY -> {
           ApplyRole apply = new ApplyRole(config, self, zooKeeper, ledgers);
           roles.spawn("apply", () -> demotions.runUnlessDemoted(role, apply::run));
@@ -157,7 +165,8 @@ Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
     }
     linkServer.open(roles, self);
     if (!config.isAlone()) {
-      LiveNodes.announceCaughtUp(roles, zooKeeper, self, () -> caughtUp.stream().allMatch(BooleanSupplier::getAsBoolean));
+      LiveNodes.announceCaughtUp(
+          roles, zooKeeper, self, () -> caughtUp.stream().allMatch(BooleanSupplier::getAsBoolean));
     }
     LOG.info("node {} has started as {}", self.name(), self.roles());
     return caughtUp.isEmpty() || config.isAlone() ? () -> {} : demotions::handOver;
@@ -218,8 +227,14 @@ Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
     LOG.info("stopping");
     Retry.silence();
     CountDownLatch handedOver = new CountDownLatch(1);
-    roles.spawn("handing over", () -> { handOver.run(); handedOver.countDown(); });
-    if (!Uninterruptibles.awaitUninterruptibly(handedOver, HANDOVER_MILLIS, TimeUnit.MILLISECONDS)) {
+    roles.spawn(
+        "handing over",
+        () -> {
+          handOver.run();
+          handedOver.countDown();
+        });
+    if (!Uninterruptibles.awaitUninterruptibly(
+        handedOver, HANDOVER_MILLIS, TimeUnit.MILLISECONDS)) {
       LOG.info("no other node has taken over yet");
     }
     stop(roles, servers);

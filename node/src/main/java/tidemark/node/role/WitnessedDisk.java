@@ -1,37 +1,38 @@
 package tidemark.node.role;
 
-import tidemark.node.base.config.Config;
-import tidemark.node.base.task.Scope;
-import java.util.List;
-import tidemark.core.election.DiskHeartbeats;
-import tidemark.node.base.config.NodeConfig;
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.nio.file.StandardOpenOption;
-import org.slf4j.Logger;
-import tidemark.node.base.config.Copy;
-import java.nio.file.Path;
-import tidemark.node.io.replica.PromotedCheck;
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import tidemark.node.io.replica.Installation;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.embedded.DiskProof;
-import tidemark.node.base.task.Retry;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Files;
-import java.sql.SQLException;
-import tidemark.node.base.task.Signal;
-import tidemark.node.base.postgres.Session;
-import tidemark.core.ProblemException;
+
 import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
+import tidemark.core.election.DiskHeartbeats;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Signal;
+import tidemark.node.embedded.DiskProof;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
 
 /**
  * Does the I/O for {@link DiskHeartbeats}. The count is in a file among the server's own. Its
- * witnesses are the copies of every site's first shard. They keep it in a sequence, since a reader's
- * snapshot would keep every version of a row.
+ * witnesses are the copies of every site's first shard. They keep it in a sequence, since a
+ * reader's snapshot would keep every version of a row.
  */
 final class WitnessedDisk implements DiskProof {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessedDisk.class);
@@ -64,9 +65,11 @@ final class WitnessedDisk implements DiskProof {
     if (config.membersWith(role).size() < 3) {
       return (run, folder) -> NONE;
     }
-    List<Copy> copies = config.copies().stream().filter(copy -> copy.shard().number() == 0).toList();
+    List<Copy> copies =
+        config.copies().stream().filter(copy -> copy.shard().number() == 0).toList();
     return (run, folder) -> {
-      WitnessedDisk disk = new WitnessedDisk(folder.resolve(FILE), role + " " + self.name(), copies.size());
+      WitnessedDisk disk =
+          new WitnessedDisk(folder.resolve(FILE), role + " " + self.name(), copies.size());
       for (Copy copy : copies) {
         Signal due = new Signal();
         disk.untold.add(due);
@@ -98,7 +101,11 @@ final class WitnessedDisk implements DiskProof {
     for (; !scope.hasEnded(); Thread.sleep(DiskHeartbeats.INTERVAL.toMillis())) {
       OptionalLong count = beat();
       if (count.isPresent()) {
-        Files.write(file, Longs.toByteArray(count.getAsLong()), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
+        Files.write(
+            file,
+            Longs.toByteArray(count.getAsLong()),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.DSYNC);
         synced = count.getAsLong();
         untold.forEach(Signal::raise);
       }
@@ -113,9 +120,11 @@ final class WitnessedDisk implements DiskProof {
     }
     if (!session.hasRelation(sequence)) {
       session.execute(
-          "BEGIN; CREATE SEQUENCE %1$s; SELECT tidemark.make_private('%1$s'); COMMIT".formatted(sequence));
+          "BEGIN; CREATE SEQUENCE %1$s; SELECT tidemark.make_private('%1$s'); COMMIT"
+              .formatted(sequence));
     }
-    long found = session.number("SELECT coalesce(pg_sequence_last_value(?::regclass), 0)", sequence);
+    long found =
+        session.number("SELECT coalesce(pg_sequence_last_value(?::regclass), 0)", sequence);
     synchronized (this) {
       heartbeats.witnessHas(witness, found, System.nanoTime());
     }

@@ -170,9 +170,13 @@ public record Status(
       List<String> roles,
       Boolean up,
       List<String> leads,
-      int channels, String problem, boolean safeToStop) {
- public Node withSafeToStop(boolean safe) { return new Node(name, host, roles, up, leads, channels, problem, safe); }
-}
+      int channels,
+      String problem,
+      boolean safeToStop) {
+    public Node withSafeToStop(boolean safe) {
+      return new Node(name, host, roles, up, leads, channels, problem, safe);
+    }
+  }
 
   /**
    * One site.

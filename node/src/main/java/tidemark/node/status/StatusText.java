@@ -137,7 +137,8 @@ public final class StatusText {
   }
 
   private void nodes(List<Status.Node> nodes) {
-    TextTable grid = new TextTable("node", "host", "state", "roles", ">channels", "safe to stop", "problem");
+    TextTable grid =
+        new TextTable("node", "host", "state", "roles", ">channels", "safe to stop", "problem");
     nodes.stream()
         .sorted(
             Comparator.comparing((Status.Node node) -> !Boolean.FALSE.equals(node.up()))
@@ -153,8 +154,8 @@ public final class StatusText {
                         .map(role -> node.leads().contains(role) ? role + " (leads)" : role)
                         .collect(Collectors.joining(", ")),
                     node.roles().contains("apply") ? node.channels() : null,
-node.safeToStop() ? "yes" : "no",
-firstLine(node.problem())));
+                    node.safeToStop() ? "yes" : "no",
+                    firstLine(node.problem())));
     show(grid, nodes.size(), 2);
   }
 

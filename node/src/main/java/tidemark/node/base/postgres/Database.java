@@ -168,9 +168,12 @@ public final class Database {
   /** The driver logs in with Java's time zone, which the server may not know. */
   private static Connection logIn(Scope scope, DriverSettings settings) throws SQLException {
     try {
-      return scope.ownConnection(DriverManager.getConnection(settings.url(), settings.properties()));
+      return scope.ownConnection(
+          DriverManager.getConnection(settings.url(), settings.properties()));
     } catch (SQLException e) {
-      if (!"22023".equals(e.getSQLState()) || !firstLine(e).contains("TimeZone") || ZonelessLogin.isIn(settings.properties())) {
+      if (!"22023".equals(e.getSQLState())
+          || !firstLine(e).contains("TimeZone")
+          || ZonelessLogin.isIn(settings.properties())) {
         throw e;
       }
       ZonelessLogin.configure(settings.properties());

@@ -247,7 +247,8 @@ public final class ClusterBootstrap {
     if (resync.isPresent()) {
       recordInterruption(scope, installation, previous, zooKeeper, leadership);
     }
-    notes.obstacle("creating the slot, which waits for the source's open transactions to end, also those in pg_prepared_xacts");
+    notes.obstacle(
+        "creating the slot, which waits for the source's open transactions to end, also those in pg_prepared_xacts");
     LOG.info("creating a replication slot on {}", config.source());
     Source.Snapshot snapshot =
         source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());

@@ -1,6 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.base.task.Task;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.ReloadedSelection;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.Preflight;
 import tidemark.node.bootstrap.setup.ReplicaAdvisoryLock;
 import tidemark.node.role.DataDir;

@@ -1,11 +1,10 @@
 package tidemark.node.embedded.zookeeper;
 
-import java.util.HashMap;
-import tidemark.node.embedded.DiskProof;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -22,6 +21,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.PrivateFolder;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.DiskProof;
 
 /** The coordination role: a ZooKeeper server in this process. */
 public final class EmbeddedZooKeeper {
@@ -53,8 +53,8 @@ public final class EmbeddedZooKeeper {
    * Returns once it listens, with a way to ask whether it serves clients. A server that fails is
    * started anew, from what its files hold.
    */
-  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self, DiskProof.Starter proof)
-      throws Exception {
+  public static BooleanSupplier start(
+      Scope scope, Config config, NodeConfig self, DiskProof.Starter proof) throws Exception {
     Path folder = PrivateFolder.create(self.dataDir().resolve("coordination"));
     Path files = Files.createDirectories(folder.resolve(FILES));
     Properties settings = new Properties();
@@ -105,7 +105,8 @@ public final class EmbeddedZooKeeper {
   }
 
   /** The same, for a server whose disk nothing but its peers can vouch for. */
-  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self) throws Exception {
+  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self)
+      throws Exception {
     return start(scope, config, self, (run, folder) -> DiskProof.NONE);
   }
 
@@ -129,11 +130,12 @@ public final class EmbeddedZooKeeper {
    * After a restart of all, the others wait for every member's vote. One whose log fails its
    * checksum can never give it, unless it starts again as with an empty disk.
    */
-  private static Running startMember(Scope run, QuorumPeerConfig settings, Path files, DiskProof.Starter proof)
-      throws Exception {
+  private static Running startMember(
+      Scope run, QuorumPeerConfig settings, Path files, DiskProof.Starter proof) throws Exception {
     DiskProof disk = proof.start(run, Files.createDirectories(files));
     try {
-      return GuardedQuorumPeer.start(run, settings, started -> new RecoveringQuorumPeer(started, disk));
+      return GuardedQuorumPeer.start(
+          run, settings, started -> new RecoveringQuorumPeer(started, disk));
     } catch (ExecutionException e) {
       if (String.valueOf(Throwables.getRootCause(e).getMessage()).startsWith(CHECKSUM_ERROR)) {
         Path aside = files.resolveSibling("damaged-" + System.currentTimeMillis());

@@ -1,6 +1,5 @@
 package tidemark.node.embedded.zookeeper;
 
-import tidemark.node.embedded.DiskProof;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslException;
@@ -12,6 +11,7 @@ import org.apache.zookeeper.server.quorum.Vote;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.RateLimitedLog;
+import tidemark.node.embedded.DiskProof;
 
 /**
  * A ZooKeeper server that assumes its disk is old or empty until it has caught up with a leader
@@ -29,7 +29,9 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
   private final DiskProof disk;
   private volatile boolean caughtUp;
 
-  RecoveringQuorumPeer(CompletableFuture<Void> started, DiskProof disk) throws SaslException { super(started); this.disk = disk;
+  RecoveringQuorumPeer(CompletableFuture<Void> started, DiskProof disk) throws SaslException {
+    super(started);
+    this.disk = disk;
   }
 
   @Override
@@ -69,7 +71,8 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
         return count;
       }
       recoveryVotes.backed(getVote());
-      if (recoveryVotes.isSafeToFollow(candidate, votes) || (System.nanoTime() - startNanos > VOTES_NANOS && disk.isCurrent())) {
+      if (recoveryVotes.isSafeToFollow(candidate, votes)
+          || (System.nanoTime() - startNanos > VOTES_NANOS && disk.isCurrent())) {
         return count;
       }
       if (System.nanoTime() - startNanos > QUIET_NANOS) {

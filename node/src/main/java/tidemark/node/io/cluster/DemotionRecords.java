@@ -2,6 +2,7 @@ package tidemark.node.io.cluster;
 
 import tidemark.core.election.Demotions;
 import tidemark.core.election.NodeComparison;
+
 /** What the gate and the nodes exchange through ZooKeeper for a {@link NodeComparison}. */
 public record DemotionRecords(ZooKeeperSession zooKeeper) {
   /** The answer may be stale. */
@@ -14,7 +15,9 @@ public record DemotionRecords(ZooKeeperSession zooKeeper) {
   }
 
   public NodeComparison.Report reportOf(String node) throws Exception {
-    return zooKeeper.readStale(path(node), NodeComparison.Report.class).orElse(NodeComparison.Report.EMPTY);
+    return zooKeeper
+        .readStale(path(node), NodeComparison.Report.class)
+        .orElse(NodeComparison.Report.EMPTY);
   }
 
   public void report(String node, NodeComparison.Report report) throws Exception {

@@ -1,9 +1,9 @@
 package tidemark.node.io.cluster;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.election.Candidate;
@@ -101,7 +101,9 @@ public final class LeaderElection {
         Leadership leadership =
             new Leadership(zooKeeper, electionId, beginTerm(won.get()), TIMEOUTS);
         leadership.hold(scope, config, rivals);
-        if (!rivals.isEmpty()) { scope.spawn("awaiting a demotion", this::failOnceDemoted); }
+        if (!rivals.isEmpty()) {
+          scope.spawn("awaiting a demotion", this::failOnceDemoted);
+        }
         return leadership;
       }
     }

@@ -1,17 +1,18 @@
 package tidemark.node.io.cluster;
 
-import tidemark.node.base.task.Scope;
-import tidemark.node.base.config.NodeConfig;
-import java.util.stream.Collectors;
-import java.net.URLEncoder;
-import java.util.function.BooleanSupplier;
-import tidemark.node.base.task.Retry;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Set;
+
 import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.curator.framework.recipes.nodes.PersistentNode;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
 
 /**
  * Which nodes are running; no promise depends on it. It relies on the ZooKeeper sessions that they
@@ -55,7 +56,11 @@ public final class LiveNodes {
   }
 
   private static void enter(
-      Scope scope, ZooKeeperSession zooKeeper, String parent, NodeConfig self, BooleanSupplier due) {
+      Scope scope,
+      ZooKeeperSession zooKeeper,
+      String parent,
+      NodeConfig self,
+      BooleanSupplier due) {
     String path = ZKPaths.makePath(ZooKeeperSession.ROOT + parent, znodeOf(self.name()));
     scope.spawnWithRetry(
         new Retry("announcing this node"),

@@ -1,9 +1,5 @@
 package tidemark.node.io.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -49,9 +45,7 @@ public final class QuorumMembers {
   public static Map<String, String> problems(ZooKeeperSession zooKeeper) throws Exception {
     Map<String, String> problems = new HashMap<>();
     for (String node : LiveNodes.list(zooKeeper, OUTSIDE)) {
-      problems.put(
-          node,
-          "the node's ZooKeeper server is outside the quorum");
+      problems.put(node, "the node's ZooKeeper server is outside the quorum");
     }
     return problems;
   }

@@ -141,8 +141,8 @@ public final class Installation {
     return session.queryBoolean(
         "SELECT count(*) > 0 FROM pg_stat_activity"
             + " WHERE datname = current_database() AND application_name = 'tidemark publish'"
- // A gate asks several times a second. A dead machine's session stays for half a minute.
- + " AND (state = 'active' OR state_change > now() - interval '4 s') IS NOT FALSE AND "
+            // A gate asks several times a second. A dead machine's session stays for half a minute.
+            + " AND (state = 'active' OR state_change > now() - interval '4 s') IS NOT FALSE AND "
             + HAS_OUR_RIGHTS);
   }
 

@@ -1,10 +1,10 @@
 package tidemark.node.role.capture;
 
-import java.util.function.BooleanSupplier;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.RowLimits;
@@ -66,7 +66,8 @@ public final class CaptureRole {
       NodeConfig self,
       ZooKeeperSession zooKeeper,
       LedgerClient ledgers,
-      NodeLinkServer linkServer, BooleanSupplier isDemoted) {
+      NodeLinkServer linkServer,
+      BooleanSupplier isDemoted) {
     this.config = config;
     this.selection = selection;
     this.self = self;
@@ -76,7 +77,9 @@ public final class CaptureRole {
     electionId = ElectionId.of(config, self, NodeConfig.Role.CAPTURE);
 
     election =
-        new LeaderElection(config, self, NodeConfig.Role.CAPTURE, zooKeeper).listen(linkServer).yieldingWhen(isDemoted);
+        new LeaderElection(config, self, NodeConfig.Role.CAPTURE, zooKeeper)
+            .listen(linkServer)
+            .yieldingWhen(isDemoted);
   }
 
   public void run() throws InterruptedException {

@@ -1,27 +1,28 @@
 package tidemark.node.role.demotion;
 
-import tidemark.node.status.Status;
-import tidemark.node.base.config.Config;
-import tidemark.node.base.task.Scope;
-import tidemark.node.io.cluster.Leadership;
-import java.util.function.Supplier;
-import tidemark.node.base.config.NodeConfig;
-import java.util.List;
 import java.util.ArrayList;
-import tidemark.node.io.cluster.DemotionRecords;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import org.slf4j.LoggerFactory;
+import java.util.List;
 import java.util.Map;
-import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.base.task.Retry;
-import tidemark.core.election.Demotions;
-import tidemark.node.base.config.Site;
-import org.slf4j.Logger;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.election.Demotions;
 import tidemark.core.election.NodeComparison;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.DemotionRecords;
+import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.LiveNodes;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.status.Status;
+
 /** In the gate's leader: feeds a {@link NodeComparison} with the status and the nodes' reports. */
 public final class Demoter {
   private static final Logger LOG = LoggerFactory.getLogger(Demoter.class);
@@ -30,7 +31,8 @@ public final class Demoter {
 
   /** A site that waits for one of these would wait for any node. */
   private static final Set<Status.Cause> INTENDED =
-      Set.of(Status.Cause.CLOSED_TABLE, Status.Cause.SYNC, Status.Cause.PAUSE, Status.Cause.PROMOTED);
+      Set.of(
+          Status.Cause.CLOSED_TABLE, Status.Cause.SYNC, Status.Cause.PAUSE, Status.Cause.PROMOTED);
 
   private final Config config;
   private final NodeConfig self;
@@ -47,11 +49,13 @@ public final class Demoter {
   /** {@code status} is empty until the term has started its work. */
   public void start(Scope term, Leadership leadership, Supplier<Optional<Status>> status) {
     if (!groups.isEmpty()) {
-      term.spawnSoonWithRetry(new Retry("comparing the nodes"), unused -> compare(leadership, status));
+      term.spawnSoonWithRetry(
+          new Retry("comparing the nodes"), unused -> compare(leadership, status));
     }
   }
 
-  private void compare(Leadership leadership, Supplier<Optional<Status>> statuses) throws Exception {
+  private void compare(Leadership leadership, Supplier<Optional<Status>> statuses)
+      throws Exception {
     DemotionRecords records = new DemotionRecords(zooKeeper);
     Demotions inForce = records.read();
     NodeComparison comparison = new NodeComparison(groups, inForce, System.nanoTime());
@@ -59,10 +63,12 @@ public final class Demoter {
       Optional<Status> status = statuses.get();
       List<Site> late = status.map(this::lateSites).orElse(config.sites());
       Map<String, NodeComparison.Report> reports = new HashMap<>();
-      for (String node : inForce.equals(Demotions.NONE) ? Set.<String>of() : LiveNodes.read(zooKeeper)) {
+      for (String node :
+          inForce.equals(Demotions.NONE) ? Set.<String>of() : LiveNodes.read(zooKeeper)) {
         reports.put(node, records.reportOf(node));
       }
-      Demotions next = comparison.review(troubled(status, late), !late.isEmpty(), reports, System.nanoTime());
+      Demotions next =
+          comparison.review(troubled(status, late), !late.isEmpty(), reports, System.nanoTime());
       if (!next.equals(inForce)) {
         records.write(leadership, next);
         log(inForce, next);
@@ -74,7 +80,9 @@ public final class Demoter {
   private List<Site> lateSites(Status status) {
     return status.sites().stream()
         .filter(site -> site.waitingFor() != null && !INTENDED.contains(site.waitingFor().cause()))
-        .filter(site -> !site.waitingFor().moving() || site.lagMs() == null || site.lagMs() > LATE_MILLIS)
+        .filter(
+            site ->
+                !site.waitingFor().moving() || site.lagMs() == null || site.lagMs() > LATE_MILLIS)
         .map(site -> config.site(site.name()))
         .toList();
   }
@@ -93,14 +101,21 @@ public final class Demoter {
     copies.stream()
         .filter(copy -> copy.problem() != null || copy.lagMs() > least + LATE_MILLIS)
         .forEach(copy -> servers.add(TimedServers.copy(copy.name())));
-    late.forEach(site -> site.copies().forEach(copy -> servers.add(TimedServers.copy(copy.name()))));
+    late.forEach(
+        site -> site.copies().forEach(copy -> servers.add(TimedServers.copy(copy.name()))));
     return servers;
   }
 
   private static void log(Demotions before, Demotions now) {
     now.demotions().stream()
         .filter(it -> !before.has(it.node(), it.role()))
-        .forEach(it -> LOG.warn("node {} leaves the role {} to the others: {}", it.node(), it.role(), it.reason()));
+        .forEach(
+            it ->
+                LOG.warn(
+                    "node {} leaves the role {} to the others: {}",
+                    it.node(),
+                    it.role(),
+                    it.reason()));
     before.demotions().stream()
         .filter(it -> !now.has(it.node(), it.role()))
         .forEach(it -> LOG.info("node {} may have the role {} again", it.node(), it.role()));

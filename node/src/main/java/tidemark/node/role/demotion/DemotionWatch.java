@@ -1,27 +1,28 @@
 package tidemark.node.role.demotion;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import tidemark.core.log.Lsn;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tidemark.core.election.Demotions;
+import tidemark.core.election.NodeComparison;
+import tidemark.core.election.ResponseTime;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.cluster.DemotionRecords;
+import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
-import tidemark.node.base.config.Config;
-import tidemark.node.base.task.Scope;
-import tidemark.node.base.config.NodeConfig;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import tidemark.node.io.cluster.DemotionRecords;
-import java.util.HashMap;
-import java.time.Duration;
-import tidemark.core.election.ResponseTime;
-import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.base.task.Retry;
-import java.util.Map;
-import tidemark.core.election.Demotions;
-import java.util.Set;
-import tidemark.node.base.task.Task;
-import tidemark.core.election.NodeComparison;
+
 /** Times the servers that the gate asks about, and knows from which roles this node is demoted. */
 public final class DemotionWatch {
   private static final long POLL_MILLIS = 400;
@@ -55,7 +56,8 @@ public final class DemotionWatch {
   }
 
   public boolean isDemoted(NodeConfig.Role role) {
-    return leaving || (inForce.has(self, role.toString()) && System.nanoTime() - readNanos < STALE_NANOS);
+    return leaving
+        || (inForce.has(self, role.toString()) && System.nanoTime() - readNanos < STALE_NANOS);
   }
 
   /**
@@ -71,7 +73,9 @@ public final class DemotionWatch {
             .toList();
     if (!led.isEmpty()) {
       leaving = true;
-      Status taken = awaitStatus(status -> ledByOthers(status).containsAll(led) && status.source().lsn() != null);
+      Status taken =
+          awaitStatus(
+              status -> ledByOthers(status).containsAll(led) && status.source().lsn() != null);
       Lsn end = Lsn.parse(taken.source().lsn());
       awaitStatus(status -> status.gateLsn() != null && Lsn.parse(status.gateLsn()).covers(end));
     }
@@ -121,7 +125,8 @@ public final class DemotionWatch {
       for (String name : needed) {
         if (inForce.servers().contains(name)) {
           timers
-              .computeIfAbsent(name, unused -> scope.own(new ServerTimer(name, servers.named(name))))
+              .computeIfAbsent(
+                  name, unused -> scope.own(new ServerTimer(name, servers.named(name))))
               .responseTime()
               .ifPresent(time -> times.put(name, time));
         } else if (timers.containsKey(name)) {

@@ -1,13 +1,14 @@
 package tidemark.node.role.demotion;
 
-import tidemark.node.base.task.Scope;
-import tidemark.node.base.postgres.Database;
-import java.time.Duration;
-import tidemark.core.election.ResponseTime;
-import java.util.Optional;
-import tidemark.core.election.ResponseTimer;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.election.ResponseTime;
+import tidemark.core.election.ResponseTimer;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+
 /** Keeps timing one server's answers to this node. */
 final class ServerTimer implements AutoCloseable {
   private static final long PAUSE_MILLIS = 300;

@@ -1,25 +1,26 @@
 package tidemark.node.role.demotion;
 
-import tidemark.core.election.Candidate;
-import tidemark.node.base.config.Config;
-import tidemark.node.base.task.Scope;
-import java.util.HashSet;
-import tidemark.node.io.cluster.ElectionId;
-import java.util.List;
-import tidemark.node.base.config.NodeConfig;
-import tidemark.node.io.source.Source;
 import java.util.ArrayList;
-import tidemark.node.io.cluster.Message;
 import java.util.HashMap;
-import tidemark.node.base.postgres.Database;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import tidemark.node.io.cluster.NodeLink;
-import tidemark.node.base.config.Site;
-import tidemark.node.base.postgres.Session;
 import java.util.Set;
-import tidemark.node.base.task.Task;
+import tidemark.core.election.Candidate;
 import tidemark.core.election.NodeComparison;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.cluster.ElectionId;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.NodeLink;
+import tidemark.node.io.source.Source;
+
 /** The servers that roles need, by the names that the status gives them, and how each is asked. */
 final class TimedServers {
   static final String SOURCE = "the source";
@@ -50,7 +51,10 @@ final class TimedServers {
     }
     Set<String> ofCapture = Set.copyOf(servers.keySet());
     for (int partition = 0; partition < config.captures(); partition++) {
-      addGroup(NodeConfig.Role.CAPTURE, new ElectionId(NodeConfig.Role.CAPTURE, partition).candidates(config), ofCapture);
+      addGroup(
+          NodeConfig.Role.CAPTURE,
+          new ElectionId(NodeConfig.Role.CAPTURE, partition).candidates(config),
+          ofCapture);
     }
     Set<String> ofGate = new HashSet<>();
     Set<String> ofAnyApplyNode = new HashSet<>();
@@ -69,7 +73,9 @@ final class TimedServers {
     addGroup(NodeConfig.Role.GATE, config.membersWith(NodeConfig.Role.GATE), ofGate);
     addGroup(
         NodeConfig.Role.APPLY,
-        config.membersWith(NodeConfig.Role.APPLY).stream().filter(it -> it.site().isEmpty()).toList(),
+        config.membersWith(NodeConfig.Role.APPLY).stream()
+            .filter(it -> it.site().isEmpty())
+            .toList(),
         ofAnyApplyNode);
   }
 
@@ -101,7 +107,9 @@ final class TimedServers {
 
   private void addGroup(NodeConfig.Role role, List<NodeConfig> nodes, Set<String> needed) {
     if (nodes.size() > 1) {
-      groups.add(new NodeComparison.Peers(role.toString(), nodes.stream().map(NodeConfig::name).toList(), needed));
+      groups.add(
+          new NodeComparison.Peers(
+              role.toString(), nodes.stream().map(NodeConfig::name).toList(), needed));
     }
   }
 

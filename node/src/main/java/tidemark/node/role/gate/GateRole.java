@@ -1,7 +1,5 @@
 package tidemark.node.role.gate;
 
-import tidemark.node.role.demotion.Demoter;
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import tidemark.core.ProblemException;
 import tidemark.core.controller.Action;
 import tidemark.core.controller.Controller;
@@ -33,6 +32,7 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
+import tidemark.node.role.demotion.Demoter;
 import tidemark.node.role.gate.diagnosis.StatusBuilder;
 import tidemark.node.role.gate.diagnosis.StatusPoster;
 import tidemark.node.role.gate.diagnosis.UpstreamPoller;
@@ -83,12 +83,16 @@ public final class GateRole {
       NodeConfig self,
       ZooKeeperSession zooKeeper,
       LedgerClient ledgers,
-      NodeLinkServer linkServer, BooleanSupplier isDemoted) {
+      NodeLinkServer linkServer,
+      BooleanSupplier isDemoted) {
     this.config = config;
     this.self = self;
     this.zooKeeper = zooKeeper;
     this.ledgers = ledgers;
-    election = new LeaderElection(config, self, NodeConfig.Role.GATE, zooKeeper).listen(linkServer).yieldingWhen(isDemoted);
+    election =
+        new LeaderElection(config, self, NodeConfig.Role.GATE, zooKeeper)
+            .listen(linkServer)
+            .yieldingWhen(isDemoted);
     linkServer.route(
         Message.StatusRequest.class::isInstance, (scope, link, hello) -> tellStatus(link));
     linkServer.route(
@@ -115,7 +119,8 @@ public final class GateRole {
       StatusPoster.startAll(scope, config, this::news);
       boolean followsASync = Setup.read(zooKeeper).isEmpty();
       Setup setup = Setup.await(zooKeeper).inForceFor(scope, zooKeeper);
-      new Demoter(config, self, zooKeeper).start(scope, leadership, () -> open.map(ready -> ready.diagnosis().status(0, false)));
+      new Demoter(config, self, zooKeeper)
+          .start(scope, leadership, () -> open.map(ready -> ready.diagnosis().status(0, false)));
       if (followsASync) {
         poller.awaitSettings();
       }

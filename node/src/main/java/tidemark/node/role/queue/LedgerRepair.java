@@ -1,10 +1,6 @@
 package tidemark.node.role.queue;
 
-import tidemark.node.base.task.Scope;
 import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.OptionalLong;
-import tidemark.node.embedded.DiskProof;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -22,6 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.DiskProof;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.LedgerRepairAssignment;
 
@@ -35,8 +35,8 @@ import tidemark.node.io.queue.LedgerRepairAssignment;
  * to catch up from, and is taken as it is.
  *
  * <p>Catching up needs the ledger to stop growing. Its writer soon closes it, having seen the
- * bookie return. The ledger is fenced only if there seems to be no writer. If the others do
- * not answer, a {@link DiskProof} ends the limbo instead.
+ * bookie return. The ledger is fenced only if there seems to be no writer. If the others do not
+ * answer, a {@link DiskProof} ends the limbo instead.
  */
 final class LedgerRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
@@ -77,9 +77,11 @@ final class LedgerRepair {
   private volatile boolean caughtUp;
 
   /** Must run before the bookie serves requests. */
-  LedgerRepair(LedgerClient ledgers, Bookie bookie, BookieId self, Set<BookieId> members, DiskProof disk) throws Exception {
- this.disk = disk;
- this.members = members;
+  LedgerRepair(
+      LedgerClient ledgers, Bookie bookie, BookieId self, Set<BookieId> members, DiskProof disk)
+      throws Exception {
+    this.disk = disk;
+    this.members = members;
     this.ledgers = ledgers;
     this.bookie = bookie;
     this.self = self;
@@ -168,7 +170,9 @@ final class LedgerRepair {
         }
       }
     }
-    if (complete && members.containsAll(repairAssignment.present())) { caughtUp = true; }
+    if (complete && members.containsAll(repairAssignment.present())) {
+      caughtUp = true;
+    }
     return complete;
   }
 

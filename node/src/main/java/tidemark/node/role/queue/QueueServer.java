@@ -1,16 +1,15 @@
 package tidemark.node.role.queue;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
-import tidemark.node.embedded.DiskProof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
@@ -26,6 +25,7 @@ import tidemark.node.base.security.PrivateFolder;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.embedded.DiskProof;
 import tidemark.node.embedded.bookkeeper.BookKeeperTls;
 import tidemark.node.embedded.bookkeeper.BookieAdoption;
 import tidemark.node.embedded.bookkeeper.BookieCookies;
@@ -72,7 +72,8 @@ public final class QueueServer {
     this(config, self, ledgers, (run, folder) -> DiskProof.NONE);
   }
 
-  public QueueServer(Config config, NodeConfig self, LedgerClient ledgers, DiskProof.Starter proof) {
+  public QueueServer(
+      Config config, NodeConfig self, LedgerClient ledgers, DiskProof.Starter proof) {
     this.proof = proof;
     this.config = config;
     this.self = self;
@@ -122,11 +123,19 @@ public final class QueueServer {
     BookieCookies.sync(folder);
     if (config.queue().replicationFactor() > 1) {
       LedgerRepair repair =
-          new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()), members(), proof.start(scope, folder));
-caughtUp = repair::hasCaughtUp;
+          new LedgerRepair(
+              ledgers,
+              server.bookie(),
+              BookieId.parse(settings.getBookieId()),
+              members(),
+              proof.start(scope, folder));
+      caughtUp = repair::hasCaughtUp;
       server.start(LedgerClient.key());
       // A nested scope ends first, so the storage is not closed while the repair uses it.
-      scope.own(new Scope()).spawnWithRetry(new Retry("repairing the queues"), repair::run); } else { server.start(LedgerClient.key()); caughtUp = () -> true;
+      scope.own(new Scope()).spawnWithRetry(new Retry("repairing the queues"), repair::run);
+    } else {
+      server.start(LedgerClient.key());
+      caughtUp = () -> true;
     }
     scope.spawn("watching ZooKeeper", () -> keepZooKeeperPrepared(settings));
     while (true) {

@@ -120,7 +120,7 @@ SELECT CASE WHEN (fenced_at_start = pg_postmaster_start_time() OR pg_postmaster_
 FROM tidemark_data.shard;
 
 -- The fence if it cannot be from an old disk, and otherwise null. See is_vouched_for() on a head.
-CREATE VIEW tidemark_data.current_fence AS
+CREATE VIEW tidemark_data.fresh_fence AS
 SELECT CASE WHEN fenced_at_start = pg_postmaster_start_time() AND fenced_in = tidemark.incarnation()
               AND to_regclass('tidemark.promotion') IS NULL THEN fence END AS fence
 FROM tidemark_data.shard;

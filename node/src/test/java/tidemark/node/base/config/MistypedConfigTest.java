@@ -1,6 +1,5 @@
 package tidemark.node.base.config;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,9 +59,12 @@ class MistypedConfigTest {
 
   @Test
   void aRefusedKeywordMayHaveItsDefault() {
-    assertThat(DatabaseUri.parse("host=h sslcertmode=allow ssl_min_protocol_version=TLSv1.2", Map.of()))
+    assertThat(
+            DatabaseUri.parse(
+                "host=h sslcertmode=allow ssl_min_protocol_version=TLSv1.2", Map.of()))
         .isEqualTo(DatabaseUri.parse("host=h", Map.of()));
-    assertThatThrownBy(() -> DatabaseUri.parse("host=h sslcertmode=require", Map.of())).hasMessageContaining("sslcertmode");
+    assertThatThrownBy(() -> DatabaseUri.parse("host=h sslcertmode=require", Map.of()))
+        .hasMessageContaining("sslcertmode");
   }
 
   @Test

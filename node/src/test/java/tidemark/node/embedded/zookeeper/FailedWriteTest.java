@@ -1,6 +1,5 @@
 package tidemark.node.embedded.zookeeper;
 
-import tidemark.node.embedded.DiskProof;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +35,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.DiskProof;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.role.PortBlock;
 

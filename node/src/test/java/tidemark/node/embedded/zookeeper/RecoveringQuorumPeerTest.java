@@ -1,6 +1,5 @@
 package tidemark.node.embedded.zookeeper;
 
-import tidemark.node.embedded.DiskProof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.node.embedded.DiskProof;
 
 class RecoveringQuorumPeerTest {
   /** A file that is written over is empty for a moment, and stays so if the power fails. */

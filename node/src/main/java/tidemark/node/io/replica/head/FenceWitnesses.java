@@ -19,7 +19,7 @@ public final class FenceWitnesses {
       """
       ALTER SERVER %1$s OPTIONS (SET use_remote_estimate 'false', ADD keep_connections 'false');
       CREATE FOREIGN TABLE tidemark_data.%1$s (fence int8) SERVER %1$s
-        OPTIONS (schema_name 'tidemark_data', table_name 'current_fence');
+        OPTIONS (schema_name 'tidemark_data', table_name 'fresh_fence');
       SELECT tidemark.make_private('tidemark_data.%1$s')
       """;
 

@@ -1,10 +1,11 @@
 package tidemark.node.role.gate.diagnosis;
 
-import tidemark.node.base.config.Config;
-import tidemark.node.base.config.NodeConfig;
 import java.util.List;
 import java.util.Set;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
 import tidemark.node.io.cluster.ElectionId;
+
 /**
  * Which nodes the cluster can do without.
  *
@@ -20,7 +21,8 @@ record Redundancy(Config config, Set<String> healthy) {
         ElectionId.of(config, node, role).candidates(config).stream()
             .filter(peer -> role != NodeConfig.Role.APPLY || peer.site().equals(node.site()))
             .toList();
-    long others = peers.stream().filter(peer -> !peer.equals(node) && healthy.contains(peer.name())).count();
+    long others =
+        peers.stream().filter(peer -> !peer.equals(node) && healthy.contains(peer.name())).count();
     return switch (role) {
       case COORDINATION -> others > peers.size() / 2;
       // Any other bookie may share a ledger with this one.

@@ -1,22 +1,21 @@
 package tidemark.node.role.gate.diagnosis;
 
-import java.util.stream.Collectors;
-import tidemark.node.io.cluster.DemotionRecords;
-import java.util.HashMap;
-import tidemark.core.election.Demotions;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.controller.ClusterSnapshot;
+import tidemark.core.election.Demotions;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Config;
@@ -29,6 +28,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.io.cluster.CaptureWarnings;
+import tidemark.node.io.cluster.DemotionRecords;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.QuorumMembers;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -262,7 +262,8 @@ public final class UpstreamPoller {
               up.orElse(null),
               leads,
               channels.orElse(0),
-              problem.filter(unused -> up.orElse(true)).orElse(null), false));
+              problem.filter(unused -> up.orElse(true)).orElse(null),
+              false));
     }
     Redundancy redundancy =
         new Redundancy(
@@ -272,7 +273,9 @@ public final class UpstreamPoller {
                 .map(Status.Node::name)
                 .filter(name -> recent.get().up().contains(name))
                 .collect(Collectors.toSet()));
-    return nodes.stream().map(node -> node.withSafeToStop(redundancy.isSafeToStop(config.member(node.name())))).toList();
+    return nodes.stream()
+        .map(node -> node.withSafeToStop(redundancy.isSafeToStop(config.member(node.name()))))
+        .toList();
   }
 
   /** The status until there are queues. */

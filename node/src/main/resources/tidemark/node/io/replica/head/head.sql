@@ -89,7 +89,7 @@ CREATE UNLOGGED TABLE tidemark.serving (
 CREATE SEQUENCE tidemark.lease;
 CREATE SEQUENCE tidemark.lease_end;
 
--- At most one row: for each copy of the site in that epoch, a foreign table on its current_fence.
+-- At most one row: for each copy of the site in that epoch, a foreign table on its fresh_fence.
 CREATE TABLE tidemark_data.witnesses (epoch int8 NOT NULL, tables text[] NOT NULL);
 
 CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0
