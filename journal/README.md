@@ -73,6 +73,10 @@ Start here.
 | [failover-times](failover-times.md) | Why a bookie's return, a ZooKeeper server, a frozen copy and capture from PostgreSQL missed their goals |
 | [lost-queue-node](lost-queue-node.md) | Losing a bookie without a pause in replication |
 | [old-disks](old-disks.md) | A bookie or ZooKeeper server that restarts with an outdated or empty disk |
+| [two-of-three](two-of-three.md) | Proving a disk current while a peer is dead; replacing and stopping a node |
+| [slow-machines](slow-machines.md) | Moving a role from a machine that is slow or half cut off |
+| [reading-without-a-gate](reading-without-a-gate.md) | How a head whose lease has ended knows that it is still the active one |
+| [following-the-primary](following-the-primary.md) | Leaving a silent source as soon as its standby is promoted |
 | [stale-zookeeper-reads](stale-zookeeper-reads.md) | Why a ledger is removed, and a term confirmed, only by a quorum |
 | [full-disks](full-disks.md) | A bookie whose disk fills up |
 | [source-history](source-history.md) | Detecting a source whose WAL has diverged after a restore or failover |

@@ -67,6 +67,9 @@ Samples of each JSON value were the first idea. A sample shows only the fields t
 listed, with the reason, in `json-dropped-6.txt`. That shows nothing about a field whose meaning changes, or about an absent one that is read as null. `UpgradeTest` reads
 real values for that, but only of the features that it uses.
 
+Format 6 also has `tidemark_data.witnesses` on a head, and the znodes `/demotions`, `/response-times` and `/caught-up`. They start empty, and need no step. Nor do the files and
+sequences of [the disks' heartbeats](two-of-three.md), which are made on first use. So the first start after the upgrade still needs all three nodes.
+
 ## What it costs
 
 One run on four cores of a busy machine, PostgreSQL 18, `tidemark run` with 1,000 tables of one row, and a reader that joins two random tables every 5 ms:

@@ -1,6 +1,6 @@
 # A replaced capture left a false alarm
 
-Fixed. Misleading.
+Fixed. Status.
 
 **Found by.** A fault test of ordinary failures under load.
 

@@ -1,6 +1,6 @@
 # `run` exits if it starts on a full disk
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** The last promise check (promise 23).
 
@@ -8,8 +8,6 @@ Open. Stop.
 
 **Cause.** Each start writes its settings to the data directory (`DataDir.saveRun`), before any role that would try again has begun.
 
-**What was tried.** Nothing; it was found when the code was no longer being changed.
+**Fix.** `run` first waits until it can write a megabyte there (`DataDir.awaitRoom`).
 
-**How to avoid it.** Make room and start it again, or let a service manager restart it.
-
-**Test.** `run_starts_on_a_full_disk` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SurroundingsTest.runWaitsForItsDisk…`, with a file that cannot be written in place of a full disk.

@@ -127,8 +127,8 @@ public final class NodeComparison {
   }
 
   private boolean isCutOffBeside(
-      Peers peers, String node, String rival, Map<String, Report> reports) {
-    return compare(peers, node, rival, reports).filter(it -> !it.isSlow()).isPresent();
+      Peers peers, String one, String other, Map<String, Report> reports) {
+    return compare(peers, one, other, reports).filter(it -> !it.isSlow()).isPresent();
   }
 
   /** Present if the rival does better. Silence weighs more than any slowness. */

@@ -120,7 +120,7 @@ final class LedgerRepair {
       long now = System.nanoTime();
       if (now - askingSinceNanos.orElse(now) > PEERS_NANOS && disk.isCurrent()) {
         LOG.info("queue: this node's disk is current, so it does not wait for the others");
-        for (long id : inLimbo) {
+        for (long id : List.copyOf(inLimbo)) {
           bookie.getLedgerStorage().clearLimboState(id);
           inLimbo.remove(id);
         }
