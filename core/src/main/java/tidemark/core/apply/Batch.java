@@ -3,7 +3,6 @@ package tidemark.core.apply;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +57,7 @@ public final class Batch {
   private Lsn newestCommit = Lsn.ZERO;
   private long effort;
   private final BatchLimit limit;
-  private final Set<Integer> locked = new HashSet<>();
-  private long locks;
+  private final LockCount locks = new LockCount();
   private boolean full;
 
   /** {@code byId} has the catalog's tables. */
@@ -81,9 +79,9 @@ public final class Batch {
     boolean admits =
         effort == 0
             || (effort < limit.effort()
-                && (locked.contains(table)
+                && (locks.has(table)
                     || !byId.containsKey(table)
-                    || limit.mayLock().test(locks + locksOf(byId.get(table)))));
+                    || limit.mayLock().test(locks.total() + LockCount.ofUpdate(byId.get(table)))));
     full |= !admits;
     return admits;
   }
@@ -91,9 +89,12 @@ public final class Batch {
   /** Whether changes to all these tables are within the limit. */
   boolean admitsAll(Set<Integer> ids) {
     long more =
-        ids.stream().filter(id -> !locked.contains(id)).mapToLong(id -> locksOf(table(id))).sum();
+        ids.stream()
+            .filter(id -> !locks.has(id))
+            .mapToLong(id -> LockCount.ofUpdate(table(id)))
+            .sum();
     return (effort == 0 && ids.size() <= 1)
-        || (effort < limit.effort() && limit.mayLock().test(locks + more));
+        || (effort < limit.effort() && limit.mayLock().test(locks.total() + more));
   }
 
   Table table(int id) {
@@ -112,15 +113,9 @@ public final class Batch {
 
   /** See {@link Revocation}. */
   void revoke(Table table, Tuple row, List<TagRange> ranges, Lsn neededAt) {
-    lock(table);
+    locks.addUpdate(table);
     effort++;
     revocations.computeIfAbsent(table.id(), id -> new Revocation(table)).add(row, ranges, neededAt);
-  }
-
-  private void lock(Table table) {
-    if (locked.add(table.id())) {
-      locks += locksOf(table);
-    }
   }
 
   /** They come before the writes. */
@@ -145,11 +140,6 @@ public final class Batch {
   /** Whether it has left a change for the next batch because of its limit. */
   public boolean isFull() {
     return full;
-  }
-
-  /** Current rows and undo each have a heap, TOAST, a key and the other indexes. */
-  private static int locksOf(Table table) {
-    return 2 * (3 + table.indexes().size());
   }
 
   /**
@@ -218,7 +208,7 @@ public final class Batch {
           "The change does not fit the columns of any table with OID " + change.table() + ".");
     }
     newestCommit = newestCommit.max(commit);
-    lock(table);
+    locks.add(table, change);
     effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;
     if (change.kind() == Change.Kind.HAND_OVER) {
       add(new StagedChanges.HandOver(table, change.row(), change.handover(), timed));

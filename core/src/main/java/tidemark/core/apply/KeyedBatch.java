@@ -83,16 +83,22 @@ final class KeyedBatch implements TableBatch {
 
   @Override
   public TableWrites writes() {
-    TableWrites writes =
-        new TableWrites(table, passing, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    List<TableWrites.Version> deleted = new ArrayList<>();
+    List<TableWrites.Version> updated = new ArrayList<>();
+    List<TableWrites.Version> inserted = new ArrayList<>();
     for (History history : histories.values()) {
       if (history.stored) {
-        (history.exists ? writes.updated() : writes.deleted())
+        (history.exists ? updated : deleted)
             .add(new TableWrites.Version(history.row, history.last, history.first));
       } else if (history.exists) {
-        writes.inserted().add(new TableWrites.Version(history.row, history.last, Lsn.MAX));
+        inserted.add(new TableWrites.Version(history.row, history.last, Lsn.MAX));
       }
     }
-    return writes;
+    return new TableWrites(
+        table,
+        KeyOrder.sorted(table, passing),
+        KeyOrder.sorted(table, deleted),
+        KeyOrder.sorted(table, updated),
+        KeyOrder.sorted(table, inserted));
   }
 }

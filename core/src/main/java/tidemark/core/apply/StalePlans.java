@@ -7,9 +7,9 @@ import java.util.Set;
 import tidemark.core.schema.Table;
 
 /**
- * Decides when an apply session is replaced. A schema change drops its tables' functions. A backend
- * that has made or called them keeps them and their plans until it ends: up to 0.7 MB a table,
- * which every invalidation walks.
+ * Decides when an apply session is replaced. A schema change makes its tables' write types anew. A
+ * backend keeps what it has cached of the old ones until it ends, and so it does with the plans of
+ * the change itself.
  */
 public final class StalePlans {
   private static final int TOLERATED_TABLES = 20;
@@ -25,7 +25,7 @@ public final class StalePlans {
 
   /**
    * Catalogs are numbered in turn. Each that has been passed counts, since it may have replaced
-   * functions that a later one replaced again, or without showing in a table.
+   * types that a later one replaced again, or without showing in a table.
    */
   public void catalogChanged(long number, Map<Integer, Table> now) {
     long changed = tables.values().stream().filter(old -> !old.equals(now.get(old.id()))).count();

@@ -257,7 +257,7 @@ class WorkerTest {
   void aPartOfManyTablesIsSplitByTheLocksThatItNeeds() {
     receive(10, insertInto(1), insertInto(2), insertInto(1), insertInto(3), insertInto(4));
 
-    assertThat(tablesOfEachBatch(BatchLimit.ofLocks(12)))
+    assertThat(tablesOfEachBatch(BatchLimit.ofLocks(6)))
         .containsExactly(List.of(1, 2), List.of(3, 4));
   }
 

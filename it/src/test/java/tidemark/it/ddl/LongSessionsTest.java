@@ -18,7 +18,7 @@ import tidemark.lab.rig.Site;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 
-/** A backend keeps dropped functions and their plans until it ends. */
+/** A backend keeps what it has cached of dropped objects until it ends. */
 class LongSessionsTest {
   private static final String BACKENDS =
       "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name ~ '^tidemark apply'";
@@ -56,6 +56,7 @@ class LongSessionsTest {
     try (Replication replication =
         Replication.withoutSuperuser("CREATE TABLE t (id int PRIMARY KEY)")) {
       Database replica = replication.replica();
+      replication.catchUp(); // Or the initial sync may bring what apply is to connect for.
       replication.assertSameAfter("ALTER TABLE t ADD c0 int", "INSERT INTO t VALUES (0)");
       replica.execute("ALTER ROLE keeper_of_%s CONNECTION LIMIT 0".formatted(replica.name()));
       List<String> first = replica.rows(BACKENDS);
@@ -84,11 +85,7 @@ class LongSessionsTest {
             assertThat(replica.rows("SELECT FROM pg_attribute WHERE attname ~ '^_tm_dropped_'"))
                 .isEmpty();
           });
-      String dump =
-          "SELECT pg_log_backend_memory_contexts(pid) FROM pg_stat_activity WHERE application_name = 'tidemark collect'";
-      eventually(() -> assertThat(replica.rows(dump)).isNotEmpty());
-      eventually(() -> assertThat(server.log()).contains("Grand total"));
-      assertThat(server.log()).doesNotContain("used: tidemark_data.apply_");
+      assertThat(server.log()).doesNotContainPattern("_tm_dropped_.* does not exist");
 
       try (Connection connection = replica.connect()) {
         Session session = new Session(connection);

@@ -20,6 +20,7 @@ import org.postgresql.core.ResultCursor;
 import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.Tuple;
 import org.postgresql.util.ByteConverter;
+import tidemark.core.Invariant;
 
 /**
  * Statements that are each prepared once on a session, and sent together in any combination.
@@ -54,7 +55,7 @@ public final class Pipeline {
   private static final long MAX_SERVER_BYTES = 192 << 20;
 
   /** What a backend takes for a statement's trees and plan, for each character of its text. */
-  private static final int SERVER_BYTES_PER_CHARACTER = 128;
+  private static final int SERVER_BYTES_PER_CHARACTER = 112;
 
   private final QueryExecutor executor;
   private final Map<String, Prepared> prepared = new LinkedHashMap<>(16, 0.75f, true);
@@ -63,6 +64,14 @@ public final class Pipeline {
 
   public Pipeline(Session session) throws SQLException {
     executor = session.connection().unwrap(BaseConnection.class).getQueryExecutor();
+  }
+
+  /**
+   * The driver would prepare every statement again after any DDL on this session. Instead, the
+   * caller must {@link #close} those whose parameters or results may have changed their types.
+   */
+  public void keepAcrossDdl() {
+    executor.setFlushCacheOnDdl(false);
   }
 
   /**
@@ -78,7 +87,8 @@ public final class Pipeline {
       throws SQLException {
     Prepared statement = prepared.get(sql);
     if (statement == null) {
-      List<NativeQuery> parsed = Parser.parseJdbcSql(sql, true, true, false, false, false);
+      List<NativeQuery> parsed = Parser.parseJdbcSql(sql, true, true, true, false, false);
+      Invariant.check(parsed.size() == 1, "a pipeline takes one statement at a time");
       statement = new Prepared(parsed.get(0), executor.wrap(parsed));
       prepared.put(sql, statement);
       serverBytes += serverBytes(sql);

@@ -32,6 +32,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.StoredLayout;
+import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.follow.NotCarried;
 import tidemark.node.io.sequence.SequenceAdvice;
 import tidemark.node.io.source.Source;
@@ -212,6 +213,9 @@ public record CheckFindings(
     }
 
     private void copy(Copy copy, Session session) throws SQLException {
+      new ReplicaSuitability(session)
+          .advice(sourceCatalog, LockBudget.locksOfBatches(session))
+          .forEach(advice -> warnings.add(Preflight.about(copy, advice)));
       Installation installation = new Installation(session).ofAnyFormat();
       setUp |= Setup.on(installation).isPresent();
       installation.stored().ifPresent(stored -> owners.put(copy.uri(), stored.id()));

@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 import tidemark.core.Problem;
+import tidemark.core.apply.LockCount;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
@@ -37,6 +38,13 @@ public record ReplicaSuitability(Session session) {
       problems.addAll(notEmpty());
     }
     return problems;
+  }
+
+  /** {@code locksOfBatches} is what apply may take of the server's lock table. */
+  public List<Problem> advice(Catalog catalog, long locksOfBatches) throws SQLException {
+    long needed = catalog.tables().stream().mapToLong(LockCount::ofUpdate).sum();
+    return session.problems(
+        Sql.load(ReplicaSuitability.class, "advice.sql"), needed, locksOfBatches);
   }
 
   public List<Problem> headProblems(boolean hasSpare) throws SQLException {

@@ -62,29 +62,25 @@ SELECT tidemark_data.dump_before_markers(
 -- A restore into a database that has its tables already would add each row once more.
 CREATE FUNCTION tidemark_data.refuse_restore() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF (SELECT relispopulated FROM pg_class WHERE oid = to_regclass('tidemark_data.restore_has_finished')) THEN
+  IF current_setting('check_function_bodies') = 'off'
+    AND (SELECT relispopulated FROM pg_class WHERE oid = to_regclass('tidemark_data.restore_has_finished')) THEN
     RAISE 'a dump cannot be restored into a database that Tidemark has filled' USING ERRCODE = '55000',
       HINT = 'Stop Tidemark, and restore into a new, empty database.';
   END IF;
   RETURN true;
 END $$;
 
--- Not truly IMMUTABLE: that has the check below decided once for each statement, and not for each row.
-CREATE FUNCTION tidemark_data.checks_function_bodies() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
-BEGIN
-  RETURN current_setting('check_function_bodies') = 'on';
-END $$;
-
--- Every script of pg_dump and pg_restore begins by changing these two settings. It can turn off a trigger, but not a
--- check. The planner leaves one alone that is NOT VALID, so no reader calls these functions.
+-- Every script of pg_dump and pg_restore begins by emptying the search path and turning off that setting. It can turn
+-- off a trigger, but not a check. The planner leaves one alone that is NOT VALID, so no reader calls these functions.
+-- Each statement that writes parses the check anew, so it is as short as can be.
 CREATE FUNCTION tidemark_data.refuse_restores(VARIADIC tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   target regclass;
 BEGIN
   FOREACH target IN ARRAY tables LOOP
     EXECUTE format(
-      'ALTER TABLE %s ADD CONSTRAINT _tm_restore CHECK (tidemark_data.checks_function_bodies() '
-      'OR length(current_setting(''search_path'')) > 0 OR tidemark_data.refuse_restore()) NOT VALID',
+      'ALTER TABLE %s DROP CONSTRAINT IF EXISTS _tm_restore, '
+      'ADD CONSTRAINT _tm_restore CHECK (current_schema() IS NOT NULL OR tidemark_data.refuse_restore()) NOT VALID',
       target);
   END LOOP;
 END $$;

@@ -56,10 +56,14 @@ public final class CopyRenewal implements Renewal {
     for (Table table : tables) {
       TableLayout layout = new TableLayout(table);
       if (session.hasRelation(layout.undo())) {
+        script.add(
+            "SELECT tidemark_data.refuse_restores('%s', '%s')"
+                .formatted(layout.current(), layout.undo()));
         script.add(layout.leaveToCollector());
       }
       if (session.hasRelation(layout.routines().writeType())) {
         script.add(layout.routines().dropFormerFunctions());
+        script.add(layout.indexes().compressIndexedInUndo());
       }
     }
     if (behindHead) {

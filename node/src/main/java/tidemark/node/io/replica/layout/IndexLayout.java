@@ -2,8 +2,10 @@ package tidemark.node.io.replica.layout;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Sql;
 
 /** The SQL for a table's indexes: those of its key, and the source's others. */
 public record IndexLayout(TableLayout layout) {
@@ -60,6 +62,27 @@ public record IndexLayout(TableLayout layout) {
         + (suitsUndo(definition) ? "; " + on("", layout.undo(), definition) : "");
   }
 
+  /** See {@code compress_only()} in {@code storage.sql}. A column too many does no harm. */
+  public String compressIndexedInUndo() {
+    Table table = layout.table();
+    List<String> key =
+        table.key().stream().map(c -> table.columns().get(c.position()).name()).toList();
+    String others = String.join(" ", wantedOn(layout.undo()));
+    return compressInUndo(
+        name -> key.contains(name) || others.contains(name.replace("\"", "\"\"")));
+  }
+
+  String compressInUndo(Predicate<String> column) {
+    return layout.table().visibleColumns().stream()
+        .filter(column)
+        .map(Sql::literal)
+        .collect(
+            Collectors.joining(
+                ", ",
+                "SELECT tidemark_data.compress_only('" + layout.undo() + "', ARRAY[",
+                "]::name[])"));
+  }
+
   /** The definitions of the indexes that this part of the storage is to have. */
   List<String> wantedOn(String storage) {
     return layout.table().indexes().stream()
@@ -69,10 +92,12 @@ public record IndexLayout(TableLayout layout) {
 
   /**
    * An extension's index may be approximate, and give only so many rows. Among undo's many versions
-   * of one row, it would then miss the one that a reader sees. So there a scan takes its place.
+   * of one row, it would then miss the one that a reader sees. GIN would take an entry for every
+   * word or element of a version that the source has only deleted. So for those a scan of undo
+   * takes their place.
    */
   private static boolean suitsUndo(String definition) {
-    return definition.matches("(?s)(btree|hash|gist|spgist|gin|brin) .*");
+    return definition.matches("(?s)(btree|hash|gist|spgist|brin) .*");
   }
 
   /**

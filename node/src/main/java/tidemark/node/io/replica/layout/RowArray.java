@@ -25,11 +25,15 @@ import tidemark.node.base.postgres.Pipeline;
  * <p>A literal with a large value is sent in segments, which the server joins with that value.
  */
 public final class RowArray extends PGobject implements PGBinaryObject, Pipeline.Parameter {
+  /** What stands in a statement for an array that {@linkplain #isSegmented is segmented}. */
+  public static final String ASSEMBLED = "tidemark_data.assemble(?)";
+
   private static final int COUNT_AT = 12;
 
   private final transient ByteWriter out;
   private int rows;
   private boolean segmented;
+  private boolean hasUnchangedToast;
 
   public RowArray(int expectedRows) {
     setType("text[]");
@@ -71,6 +75,7 @@ public final class RowArray extends PGobject implements PGBinaryObject, Pipeline
     }
     out.int8(',');
     if (row.hasUnchangedToast()) {
+      hasUnchangedToast = true;
       byte[] kept =
           IntStream.range(0, row.columns())
               .filter(row::isUnchangedToast)
@@ -96,14 +101,17 @@ public final class RowArray extends PGobject implements PGBinaryObject, Pipeline
     return out.int32(0).int8('"').size() - 1;
   }
 
-  /** If so, {@code tidemark_data.assemble()} has to make the literals. */
+  public boolean hasUnchangedToast() {
+    return hasUnchangedToast;
+  }
+
   public boolean isSegmented() {
     return segmented;
   }
 
   /** What stands for it in a statement. */
   public String placeholder() {
-    return segmented ? "tidemark_data.assemble(?)" : "?";
+    return segmented ? ASSEMBLED : "?";
   }
 
   @Override

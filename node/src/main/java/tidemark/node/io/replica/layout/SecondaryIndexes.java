@@ -120,6 +120,8 @@ public final class SecondaryIndexes {
       return false;
     }
     session.execute("LOCK " + layout.versions());
+    // An index that is newer than the table's last change may need that.
+    session.execute(layout.indexes().compressInUndo(column -> true));
     List<Built> all = new ArrayList<>(built(layout.current()));
     all.addAll(built(layout.undo()));
     if (tryWithout(all, write).isPresent()) {

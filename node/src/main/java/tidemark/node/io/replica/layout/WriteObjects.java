@@ -13,10 +13,11 @@ public record WriteObjects(TableLayout layout) {
   }
 
   public String create() {
-    return "CREATE TYPE %s AS (%s);\n%s"
+    return "CREATE TYPE %s AS (%s);\n%s;\n%s"
         .formatted(
             writeType(),
             Sql.list(layout.carriedDefinitions(), "_tm_from int8, _tm_to int8, _tm_kept int2[]"),
+            layout.indexes().compressIndexedInUndo(),
             new GeneratedColumnCheck(layout.table()).createTriggers());
   }
 

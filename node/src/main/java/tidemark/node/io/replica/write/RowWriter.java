@@ -31,13 +31,18 @@ public final class RowWriter {
       "SELECT oid::int4 FROM pg_type WHERE oid = ANY (?::int4[]::oid[])"
           + " AND (typnamespace = 'tidemark_data'::regnamespace) IS TRUE";
 
+  private static final int FIRST_VERSION_WITH_RETURNING_OLD = 18;
+
   private final Session session;
+  private final Kind update;
   private final Pipeline pipeline;
   private final Map<Integer, TableStatements> tables = new HashMap<>();
 
   public RowWriter(Session session) throws SQLException {
     this.session = session;
     pipeline = new Pipeline(session);
+    int version = session.connection().getMetaData().getDatabaseMajorVersion();
+    update = version >= FIRST_VERSION_WITH_RETURNING_OLD ? Kind.UPDATE : Kind.UPDATE_BEFORE_18;
   }
 
   public Session session() {
@@ -79,21 +84,27 @@ public final class RowWriter {
     List<BulkInsert> bulkInserts = new ArrayList<>();
     for (TableWrites writes : all) {
       TableStatements statements = statementsOf(writes.table());
-      statements.add(Kind.PASSING, writes.passing());
+      insert(statements, Kind.PASSING, writes.passing(), bulkInserts);
       statements.add(
           writes.table().isKeyless() ? Kind.DELETE_KEYLESS : Kind.DELETE, writes.deleted());
-      statements.add(Kind.UPDATE, writes.updated());
-      if (BulkInsert.isWorthwhile(writes.inserted())) {
-        bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
-      } else {
-        statements.add(Kind.INSERT, writes.inserted());
-      }
+      statements.add(update, writes.updated());
+      insert(statements, Kind.INSERT, writes.inserted(), bulkInserts);
     }
     for (BulkInsert insert : bulkInserts) {
       pipeline.flush();
       insert.run(session);
     }
     return all;
+  }
+
+  private static void insert(
+      TableStatements statements, Kind kind, List<TableWrites.Version> rows, List<BulkInsert> later)
+      throws SQLException {
+    if (BulkInsert.isWorthwhile(rows)) {
+      later.add(new BulkInsert(statements.layout(), kind, rows));
+    } else {
+      statements.add(kind, rows);
+    }
   }
 
   public void handOver(StagedChanges.HandOver step) throws SQLException {

@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
@@ -23,27 +24,28 @@ public record WriteSql(TableLayout layout, List<String> parked) {
     DELETE("delete.sql"),
     DELETE_KEYLESS("delete-keyless.sql"),
     UPDATE("update.sql"),
+    UPDATE_BEFORE_18("update-before-18.sql"),
     INSERT("insert.sql"),
     HAND_OVER("hand-over.sql");
 
     private final String template;
 
     Kind(String resource) {
-      template = COMMENT.matcher(Sql.load(WriteSql.class, resource)).replaceAll("");
+      template = NEEDLESS_TEXT.matcher(Sql.load(WriteSql.class, resource)).replaceAll("");
     }
   }
 
-  /** How a statement takes its rows. */
+  /** What the rows of a statement's {@code RowArray} may hold. Each costs more than the last. */
   enum Form {
-    /** A parameter for each column, and for the two LSNs. */
-    ONE_ROW,
-    /** A {@code RowArray}. Only its rows may leave out an unchanged value. */
-    LITERALS,
-    /** A {@code RowArray} that refers to large values. */
-    SEGMENTS
+    PLAIN,
+    /** A TOASTed value that the source left out, since the update did not change it. */
+    WITH_UNCHANGED_VALUES,
+    /** Those, and references to large values. */
+    WITH_LARGE_VALUES
   }
 
-  private static final Pattern COMMENT = Pattern.compile("(?m)^--.*\n");
+  /** The server copies a statement's text several times whenever it runs. */
+  private static final Pattern NEEDLESS_TEXT = Pattern.compile("(?m)^(--.*\n| +)");
 
   /** Ends every row at this LSN. */
   public String deleteAll(Lsn commit) {
@@ -52,8 +54,7 @@ public record WriteSql(TableLayout layout, List<String> parked) {
         .formatted(layout.current(), layout.undo(), columns("", parked), commit.bits());
   }
 
-  /** {@code returnsOld} says whether the server has {@code RETURNING OLD}. */
-  String statement(Kind kind, Form form, boolean returnsOld) {
+  String statement(Kind kind, Form form) {
     return Sql.fill(
         kind.template,
         placeholder ->
@@ -65,8 +66,8 @@ public record WriteSql(TableLayout layout, List<String> parked) {
               case "n_columns" -> columns("n.", List.of());
               case "undo_columns" -> columns("", parked);
               case "t_columns" -> columns("t.", parked);
-              case "old_columns" -> columns(returnsOld ? "old." : "b.", parked);
-              case "probed_columns" -> returnsOld ? "" : ", s.*";
+              case "old_columns" -> columns("old.", parked);
+              case "b_columns" -> columns("b.", parked);
               case "assignments" -> assignments(form);
               case "passing_values" ->
                   Sql.list(layout.each(i -> newOrKept(form, i, lookUp(i))), "n._tm_from");
@@ -82,16 +83,10 @@ public record WriteSql(TableLayout layout, List<String> parked) {
   }
 
   private String rows(Form form) {
-    String type = layout.routines().writeType();
-    return switch (form) {
-      case ONE_ROW ->
-          "(SELECT %s)"
-              .formatted(
-                  Sql.list(
-                      layout.each(i -> "? AS " + layout.column(i)), "? AS _tm_from, ? AS _tm_to"));
-      case LITERALS -> "unnest(?::%s[])".formatted(type);
-      case SEGMENTS -> "unnest(tidemark_data.assemble(?)::%s[])".formatted(type);
-    };
+    return "unnest(%s::%s[])"
+        .formatted(
+            form == Form.WITH_LARGE_VALUES ? RowArray.ASSEMBLED : "?",
+            layout.routines().writeType());
   }
 
   /** A version's values, followed by the LSN that wrote it. */
@@ -121,7 +116,7 @@ public record WriteSql(TableLayout layout, List<String> parked) {
   /** The source leaves a TOASTed value out of an update that does not change it. */
   private String newOrKept(Form form, int position, String stored) {
     String fresh = "n." + layout.column(position);
-    return form == Form.ONE_ROW
+    return form == Form.PLAIN
             || layout.table().isKeyless()
             || layout.table().isKey(position)
             || layout.hasFixedLength(position)

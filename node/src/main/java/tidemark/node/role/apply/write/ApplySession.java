@@ -104,10 +104,16 @@ public final class ApplySession implements StagedChanges {
     this.scope = scope;
     connection = scope.own(new Scope());
     session = connect(connection);
-    writer = new RowWriter(session);
+    writer = newWriter(session);
     locks = lockPool.newShare();
     limit = new BatchLimit(locks::growTo, Long.MAX_VALUE);
     session.withNetworkTimeout(Duration.ZERO);
+  }
+
+  private static RowWriter newWriter(Session session) throws SQLException {
+    RowWriter writer = new RowWriter(session);
+    writer.pipeline().keepAcrossDdl();
+    return writer;
   }
 
   private Session connect(Scope owner) throws SQLException, CopyNotBuiltException {
@@ -143,7 +149,7 @@ public final class ApplySession implements StagedChanges {
       scope.release(connection);
       connection = next;
       session = renewed;
-      writer = new RowWriter(renewed);
+      writer = newWriter(renewed);
     } finally {
       RENEWING.release();
     }

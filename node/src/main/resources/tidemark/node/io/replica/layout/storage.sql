@@ -87,3 +87,19 @@ BEGIN
       part, tidemark_data.basis_of(part), proof);
   END LOOP;
 END $$;
+
+-- A value that could be compressed comes to undo that way. For any other, the server would try again with every update
+-- of its row, which takes ten times as long as storing it. So only the given columns are compressed there: an index
+-- goes by its column's setting, and may have no room for a value otherwise.
+CREATE FUNCTION tidemark_data.compress_only(undo regclass, columns name[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  changes text := (
+    SELECT string_agg(format('ALTER %I SET STORAGE %s', attname, CASE attstorage WHEN 'x' THEN 'EXTERNAL' ELSE 'EXTENDED' END), ', ')
+    FROM pg_attribute
+    WHERE attrelid = undo AND attnum > 0 AND (SELECT typstorage = 'x' FROM pg_type WHERE oid = atttypid)
+      AND attname !~ '^_tm_dropped_' AND (attstorage = 'x') <> (attname = ANY (columns)));
+BEGIN
+  IF changes IS NOT NULL THEN
+    EXECUTE format('ALTER TABLE %s %s', undo, changes);
+  END IF;
+END $$;

@@ -1,7 +1,6 @@
 -- Replaces the rows with these keys, and puts their old versions into undo. It finds them as delete.sql does.
 WITH gone AS (
-  UPDATE {current} t SET {assignments}_tm_from = n._tm_from
-  FROM {rows} n, LATERAL (SELECT s.ctid AS _tm_tid{probed_columns} FROM {current} s WHERE {newest_of_key} LIMIT 1) b
-  WHERE t.ctid = b._tm_tid
+  UPDATE {current} t SET {assignments}_tm_from = n._tm_from FROM {rows} n
+  WHERE t.ctid = (SELECT s.ctid FROM {current} s WHERE {newest_of_key} LIMIT 1)
   RETURNING {old_columns}, n._tm_to)
 INSERT INTO {undo} ({undo_columns}, _tm_to) SELECT * FROM gone

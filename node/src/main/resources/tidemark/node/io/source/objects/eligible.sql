@@ -4,6 +4,10 @@
    AND (
      SELECT true FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'
      LIMIT 1) IS NULL
+   -- pg_repack copies a table into its own schema, swaps their files, and drops the copy.
+   AND NOT (c.relnamespace::regnamespace::text = 'repack' AND (
+     SELECT true FROM pg_depend WHERE classid = 'pg_namespace'::regclass AND objid = c.relnamespace AND deptype = 'e'
+     LIMIT 1) IS NOT NULL)
    -- What a promotion has left in a database that is now a source.
    AND NOT (c.relname IN ('promotion', 'promotion_step', 'ddl_depth') AND c.relnamespace::regnamespace::text = 'tidemark'
      AND (SELECT true FROM pg_proc WHERE proname = 'run_as' AND pronamespace = c.relnamespace LIMIT 1) IS NOT NULL)
