@@ -67,6 +67,7 @@ public final class HeldEvents {
   private final Map<Integer, Set<Report>> reportedByOpen = new HashMap<>();
 
   private final Map<Integer, Set<Report>> reportedByHeld = new HashMap<>();
+  private final ReportPositions positions = new ReportPositions();
   private final Set<Integer> withObstacle = new HashSet<>();
 
   /** The open and held transactions that have changed a table. Tidemark's own change none. */
@@ -78,6 +79,7 @@ public final class HeldEvents {
   private Lsn received = Lsn.ZERO;
   private Look look = Look.NONE;
   private Lsn wanted = Lsn.ZERO;
+  private Lsn closedFor = Lsn.ZERO;
 
   /** Earlier attempts have passed on the WAL up to {@code vouchedEarlier}. */
   public HeldEvents(SourceMessage.Codec codec, long capacityBytes, Lsn vouchedEarlier) {
@@ -86,13 +88,15 @@ public final class HeldEvents {
     this.vouchedEarlier = vouchedEarlier;
   }
 
-  public void add(WalEvent event) {
+  public void add(WalEvent next) {
+    WalEvent event = next instanceof WalEvent.Commit commit ? positions.commit(commit) : next;
     if (event instanceof WalEvent.LogicalMessage message) {
-      note(message.context().xid(), codec.read(message.body()));
+      note(message, codec.read(message.body()));
     } else if (event instanceof WalEvent.Content change) {
       writers.add(change.context().xid());
     } else if (event instanceof WalEvent.Abort abort && abort.context().savepoint() == 0) {
       writers.remove(abort.context().xid());
+      positions.abort(abort.context());
       reportedByOpen.remove(abort.context().xid());
       withObstacle.remove(abort.context().xid());
     } else if (event instanceof WalEvent.Commit commit) {
@@ -108,7 +112,9 @@ public final class HeldEvents {
     bytes += sizeOf(event);
   }
 
-  private void note(int xid, SourceMessage message) {
+  private void note(WalEvent.LogicalMessage carrier, SourceMessage message) {
+    int xid = carrier.context().xid();
+    positions.add(carrier, message);
     reportedByOpen
         .computeIfAbsent(xid, unused -> new HashSet<>())
         .addAll(UnreportedDdl.reportedIn(message));
@@ -171,6 +177,9 @@ public final class HeldEvents {
 
   private boolean isJudged(WalEvent.Commit commit) {
     int xid = commit.xid();
+    if (!commit.altered().isEmpty() && !closedFor.covers(commit.commit().lsn())) {
+      return false;
+    }
     return (look.isVisible().test(xid) && (look.isScan() || !mayHaveDdl(commit)))
         || (look.withoutDdlLocks().contains(xid)
             && !reportedByHeld.containsKey(xid)
@@ -193,7 +202,10 @@ public final class HeldEvents {
     return isFull() ? received : last;
   }
 
-  /** The commit that holds up all the rest until {@link #vouch} is called. */
+  /**
+   * The commit that holds up all the rest until {@link #vouch} is called. It lists only the objects
+   * that it has altered without a report. If there are any, it also waits for {@link #closedFor}.
+   */
   public Optional<WalEvent.Commit> awaitedCommit() {
     return events.peek() instanceof WalEvent.Commit commit && awaitsLook()
         ? Optional.of(commit)
@@ -208,6 +220,11 @@ public final class HeldEvents {
   public void vouch(Look latest) {
     look = latest;
     wanted = latest.withoutDdlLocks().isEmpty() ? Lsn.ZERO : lastWanted();
+  }
+
+  /** What the awaited commit has altered without a report is closed before it. */
+  public void closedFor(WalEvent.Commit commit) {
+    closedFor = commit.commit().lsn();
   }
 
   /** The relations and schemas that the held commits report. */

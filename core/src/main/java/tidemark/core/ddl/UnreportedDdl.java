@@ -29,6 +29,7 @@ import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
+import tidemark.core.source.AlteredObject;
 
 /**
  * How the source's relations differ from a catalog. A difference that no trigger has reported came
@@ -95,6 +96,9 @@ public final class UnreportedDdl {
 
   private final Set<Integer> existing;
 
+  /** The selected tables that the next commit makes without a report, and that are gone by now. */
+  private final List<DroppedTable> vanishing = new ArrayList<>();
+
   /** Present if the report of an {@link SourceMessage.UnpublishedDrops} may lie ahead. */
   private Optional<Predicate<String>> selectsDropped = Optional.empty();
 
@@ -158,6 +162,36 @@ public final class UnreportedDdl {
           .filter(table -> table.uses(types))
           .map(Table::id)
           .forEach(doubted::add);
+    }
+  }
+
+  /**
+   * The commit that follows the catalog's LSN has altered this object without a report.
+   *
+   * @param isVanished whether a new table of that qualified name was selected, and is gone by now
+   */
+  public void doubtAltered(Catalog catalog, AlteredObject object, Predicate<String> isVanished) {
+    doubted.addAll(object.parents());
+    Set<Integer> types = withContainers(object.types());
+    for (Table table : catalog.tables()) {
+      if (table.uses(types)) {
+        doubted.add(table.id());
+      }
+    }
+    switch (object.kind()) {
+      case TABLE -> doubted.add(object.id());
+      case SCHEMA ->
+          known.tracked.keySet().stream()
+              .filter(id -> known.tracked.get(id).schemaId() == object.id())
+              .forEach(doubted::add);
+      case NEW_TABLE -> {
+        if (known.tracked.keySet().containsAll(object.parents())
+            && isVanished.test(object.schema() + "." + object.name())) {
+          vanishing.add(
+              new DroppedTable(object.id(), object.schemaId(), object.schema(), object.name()));
+        }
+      }
+      case TYPE -> {}
     }
   }
 
@@ -236,13 +270,19 @@ public final class UnreportedDdl {
 
   /** The tables with a broken type that none of these reported ids is a part of. */
   private List<Integer> withUnreportedTypes(Set<Integer> reported) {
-    Set<Integer> altered = new HashSet<>(reported);
+    Set<Integer> altered = withContainers(reported);
+    return withBrokenTypes.stream().filter(id -> !known.relations.get(id).uses(altered)).toList();
+  }
+
+  /** These types, and all that are made of them. */
+  private Set<Integer> withContainers(Set<Integer> types) {
+    Set<Integer> altered = new HashSet<>(types);
     for (UserType type : known.types.values()) {
       if (type.parts().stream().anyMatch(altered::contains)) {
         altered.add(type.id());
       }
     }
-    return withBrokenTypes.stream().filter(id -> !known.relations.get(id).uses(altered)).toList();
+    return altered;
   }
 
   /** The tables that came without a report, and have gone. They get their names meanwhile. */
@@ -252,21 +292,27 @@ public final class UnreportedDdl {
     Map<Integer, String> schemas = new TreeMap<>();
     Set<String> names = new HashSet<>();
     moved.forEach(it -> names.add(outlines.schemas().get(it.schemaId()) + "." + it.name()));
+    List<DroppedTable> gone = new ArrayList<>(vanishing);
     for (List<Report> ofOne : new TreeMap<>(reports).values()) {
-      for (DroppedTable table : ofOne.stream().flatMap(it -> it.drop().stream()).toList()) {
-        String name = table.schema() + "." + table.name();
-        boolean isNewSchema = !known.schemas.containsKey(table.schemaId());
-        if (!known.tracked.containsKey(table.id())
-            && !hasKnownOrigin(table.id(), ofOne)
-            && selectsDropped.filter(selects -> selects.test(name)).isPresent()
-            && !(isNewSchema && known.schemas.containsValue(table.schema()))
-            && !isNameTaken(
-                known.schemas.getOrDefault(table.schemaId(), table.schema()), table.name())
-            && names.add(name)) {
-          added.add(RelationState.named(table.id(), table.schemaId(), table.name()));
-          if (isNewSchema) {
-            schemas.put(table.schemaId(), table.schema());
-          }
+      ofOne.stream()
+          .flatMap(it -> it.drop().stream())
+          .filter(table -> !hasKnownOrigin(table.id(), ofOne))
+          .filter(table -> vanishing.stream().noneMatch(other -> other.id() == table.id()))
+          .filter(
+              table ->
+                  selectsDropped.orElse(name -> false).test(table.schema() + "." + table.name()))
+          .forEach(gone::add);
+    }
+    for (DroppedTable table : gone) {
+      boolean isNewSchema = !known.schemas.containsKey(table.schemaId());
+      if (!known.tracked.containsKey(table.id())
+          && !(isNewSchema && known.schemas.containsValue(table.schema()))
+          && !isNameTaken(
+              known.schemas.getOrDefault(table.schemaId(), table.schema()), table.name())
+          && names.add(table.schema() + "." + table.name())) {
+        added.add(RelationState.named(table.id(), table.schemaId(), table.name()));
+        if (isNewSchema) {
+          schemas.put(table.schemaId(), table.schema());
         }
       }
     }

@@ -105,7 +105,13 @@ public sealed interface WalEvent {
     SOME
   }
 
-  record Commit(int xid, TimedLsn commit, CatalogWrites catalogWrites) implements WalEvent {
+  /** Only the physical decoder tells what a transaction has {@code altered}. */
+  record Commit(int xid, TimedLsn commit, CatalogWrites catalogWrites, List<AlteredObject> altered)
+      implements WalEvent {
+    public Commit(int xid, TimedLsn commit, CatalogWrites catalogWrites) {
+      this(xid, commit, catalogWrites, List.of());
+    }
+
     public Commit(int xid, TimedLsn commit) {
       this(xid, commit, CatalogWrites.UNKNOWN);
     }

@@ -2,11 +2,13 @@ package tidemark.core.wal;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import tidemark.core.log.Lsn;
+import tidemark.core.source.AlteredObject;
 import tidemark.core.wal.catalog.CatalogSnapshot;
 import tidemark.core.wal.catalog.CatalogSnapshot.Server;
 import tidemark.core.wal.catalog.CatalogSnapshot.Visibility;
@@ -210,19 +212,30 @@ public final class CatalogFollower {
     return recordEnd + (endsPage ? WalRecordReader.LONG_PAGE_HEADER_BYTES : 0) >= readAt.bits();
   }
 
-  /** Takes each commit and abort as well, after {@link #follow}. */
-  void end(WalRecord record, TransactionEnd end) {
+  /**
+   * Takes each commit and abort as well, after {@link #follow}. Returns what a commit has altered.
+   */
+  List<AlteredObject> end(WalRecord record, TransactionEnd end) {
     if (startCheck != null) {
       startCheck.account(end.xid());
     }
-    if (end.commits()
-        ? catalogs.commit(end.xid(), end.subXids())
-        : catalogs.abort(end.xid(), end.subXids())) {
-      log(record, end.xid());
-      if (end.commits() && isInSnapshot(record, end.xid())) {
-        holdSince = end.lsn();
+    if (!end.commits()) {
+      if (catalogs.abort(end.xid(), end.subXids())) {
+        log(record, end.xid());
       }
+      return List.of();
     }
+    Optional<List<AlteredObject>> altered = catalogs.commit(end.xid(), end.subXids());
+    if (altered.isPresent()) {
+      log(record, end.xid());
+      holdSince = isInSnapshot(record, end.xid()) ? end.lsn() : holdSince;
+    }
+    return altered.orElse(List.of());
+  }
+
+  /** The record has a row that {@code ALTER TABLE} has computed for this table. */
+  void rewrites(WalRecord record, int topXid, int table) {
+    catalogs.losesRows(new Author(record.xid(), topXid, record.start()), table);
   }
 
   private void heap(WalRecord record, IntUnaryOperator topXidOf) {
@@ -303,7 +316,8 @@ public final class CatalogFollower {
 
   private void write(WalRecord record, IntUnaryOperator topXidOf, Consumer<Author> repetition) {
     int xid = record.xid();
-    Author author = new Author(xid, earlierParents.getOrDefault(xid, topXidOf.applyAsInt(xid)));
+    Author author =
+        new Author(xid, earlierParents.getOrDefault(xid, topXidOf.applyAsInt(xid)), record.start());
     if (author.xid() == 0) {
       throw record.malformed("writes to a catalog outside of any transaction");
     } else if (isInSnapshot(record, author.topXid())) {

@@ -78,6 +78,8 @@ final class ChangeDecoder {
         tableRows(kind, kind.flags(record), record, contents.table(), transaction);
       } else if (contents.toast()) {
         toastRows(kind, kind.flags(record), record, transaction);
+      } else if (contents.rewritten() != 0 && kind.hasTuple(kind.flags(record))) {
+        catalogs.rewrites(record, transaction.xid(), contents.rewritten());
       }
       if (transactions.memory().incomplete > 2L * largestRowBytes) {
         throw record.undecodable(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.source.AlteredObject;
 import tidemark.core.source.PgOutput;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
@@ -54,7 +55,7 @@ final class EventWriter {
     return queue.isEmpty();
   }
 
-  void commit(OpenTransaction transaction, TransactionEnd commit) {
+  void commit(OpenTransaction transaction, TransactionEnd commit, List<AlteredObject> altered) {
     boolean wroteCatalog = transaction.wroteAnyCatalog() || commit.changedCatalogs();
     if (transaction.isStreamed()) {
       stream(transaction);
@@ -66,7 +67,10 @@ final class EventWriter {
     TimedLsn end = new TimedLsn(new Lsn(commit.lsn()), commit.micros() + PgOutput.EPOCH_MICROS);
     send(
         new WalEvent.Commit(
-            transaction.xid(), end, wroteCatalog ? CatalogWrites.SOME : CatalogWrites.NONE));
+            transaction.xid(),
+            end,
+            wroteCatalog ? CatalogWrites.SOME : CatalogWrites.NONE,
+            altered));
   }
 
   private void sendWhole(OpenTransaction transaction) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import tidemark.core.log.Lsn;
+import tidemark.core.source.AlteredObject;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.tuple.Lz4Decompressor;
 import tidemark.core.wal.tuple.RowPrinter;
@@ -212,12 +213,11 @@ public final class WalDecoder {
   }
 
   private TransactionEnd end(WalRecord record) {
-    TransactionEnd end = TransactionEnd.parse(record, format, database);
-    catalogs.end(record, end);
-    return end;
+    return TransactionEnd.parse(record, format, database);
   }
 
   private void commit(TransactionEnd commit) {
+    List<AlteredObject> altered = catalogs.end(reader.record(), commit);
     OpenTransaction transaction = transactions.findOrBegin(commit.xid());
     if (transaction.xid() != commit.xid()) {
       throw reader.record().malformed("commits a savepoint on its own");
@@ -236,7 +236,7 @@ public final class WalDecoder {
       if (reason.isPresent()) {
         throw reason.get();
       }
-      output.commit(transaction, commit);
+      output.commit(transaction, commit, altered);
       transactions.remove(transaction);
     } else {
       discard(transaction);
@@ -244,6 +244,7 @@ public final class WalDecoder {
   }
 
   private void abort(TransactionEnd abort) {
+    catalogs.end(reader.record(), abort);
     abort(abort.xid(), abort);
     // A savepoint that has written no record itself is known only by its children.
     for (int subXid : abort.subXids()) {

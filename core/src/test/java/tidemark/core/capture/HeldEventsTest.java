@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.capture.HeldEvents.Look;
 import tidemark.core.capture.HeldEvents.Need;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.source.AlteredObject;
 import tidemark.core.source.WalEvent;
 import tidemark.core.source.WalEvent.CatalogWrites;
 
@@ -46,6 +49,29 @@ class HeldEventsTest {
     held.vouch(Look.upTo(new Lsn(300), xid -> true));
     assertThat(held.take()).contains(commit(3, 300));
     assertThat(held.need()).isEqualTo(Need.NOTHING);
+  }
+
+  @Test
+  void noLookVouchesForWhatACommitHasAlteredWithoutAReport() {
+    WalEvent.Commit commit = altering(7);
+    held.add(commit);
+    held.vouch(Look.upTo(Lsn.MAX, xid -> true));
+    assertThat(held.take()).isEmpty();
+    assertThat(held.awaitedCommit()).contains(commit);
+
+    held.closedFor(commit);
+    assertThat(held.take()).contains(commit);
+  }
+
+  @Test
+  void aReportAccountsOnlyForEarlierChangesAndOnlyIfItIsNotRolledBack() {
+    ReportPositions positions = new ReportPositions();
+    report(positions, 7, 140, 0);
+    report(positions, 8, 160, 0);
+    report(positions, 9, 170, 1);
+    positions.abort(new WalEvent.Context(2, 1));
+
+    assertThat(positions.commit(altering(7, 8, 9, 10))).isEqualTo(altering(7, 9, 10));
   }
 
   @Test
@@ -118,6 +144,26 @@ class HeldEventsTest {
     assertThat(wal.observe(new Lsn(300), 7, 9, 2)).isEqualTo(new Lsn(100));
     assertThat(wal.observe(new Lsn(400), 8, 9, 3)).isEqualTo(new Lsn(200));
     assertThat(wal.observe(new Lsn(500), 8, 9, 1_000_000_000)).isEqualTo(new Lsn(400));
+  }
+
+  /** Transaction 2 has altered these tables at LSN 150. */
+  private static WalEvent.Commit altering(Integer... tables) {
+    return new WalEvent.Commit(
+        2,
+        new TimedLsn(new Lsn(200), 0),
+        CatalogWrites.SOME,
+        Stream.of(tables)
+            .map(
+                id ->
+                    new AlteredObject(
+                        AlteredObject.Kind.TABLE, id, new Lsn(150), Set.of(), Set.of()))
+            .toList());
+  }
+
+  private static void report(ReportPositions positions, int table, long lsn, int savepoint) {
+    positions.add(
+        new WalEvent.LogicalMessage(new WalEvent.Context(2, 0), new Lsn(lsn), "", savepoint + " "),
+        new SchemaChange.Republished(table, 0, 0, 0));
   }
 
   private static WalEvent change(int xid) {

@@ -80,6 +80,53 @@ class UnreportedHistoryTest {
     }
   }
 
+  /** Nothing is left of these in the catalogs, but the physical WAL has their rows. */
+  @SideBySide
+  @Test
+  void undoneOrOverwrittenBeforeTheLook() throws SQLException {
+    String off = "SET LOCAL event_triggers = off; ";
+    Database source = Servers.newDatabase(Postgres.Version.V17);
+    source.execute(TABLES);
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(Postgres.Version.V17),
+            it ->
+                Replication.continuing(
+                    it.set("apply.evict-after", "1h").set("decoding", "physical")))) {
+      eventually(
+          () -> assertThat(replication.run().log()).contains("the physical decoder takes over"));
+      // A restart uses the stored catalogs once the slot has passed their snapshot.
+      String passed =
+          "SELECT bool_and(confirmed_flush_lsn >= '%s')::int FROM pg_replication_slots WHERE database = current_database()"
+              .formatted(replication.sourceLsn());
+      replication.assertSameAfter("INSERT INTO bystander VALUES (1)");
+      eventually(() -> assertThat(source.value(passed)).isEqualTo("1"));
+      assertNeverWrong(
+          replication,
+          new History(
+              off
+                  + "CREATE TABLE two PARTITION OF postings FOR VALUES IN (2); INSERT INTO two VALUES (2)",
+              "SELECT * FROM postings ORDER BY id",
+              off + "DROP TABLE two"),
+          new History(off + DOUBLE_FEES, "TABLE fees", "ALTER TABLE fees ALTER amount TYPE int8"),
+          new History(
+              off + "CREATE TABLE made AS SELECT 1 AS id", "TABLE made", off + "DROP TABLE made"),
+          new History(
+              off + "ALTER TABLE codes ADD sign int DEFAULT 1",
+              "SELECT * FROM codes ORDER BY id",
+              off + "ALTER TABLE codes DROP sign"),
+          new History(
+              off + "ALTER TYPE state RENAME VALUE 'open' TO 'shut'",
+              "TABLE cases",
+              off + "ALTER TYPE state RENAME VALUE 'shut' TO 'open'"));
+      replication.awaitOpen();
+      replication.assertSame();
+      assertThat(replication.run().log())
+          .doesNotContain("resyncing table public.bystander", "resyncing table public.docs");
+    }
+  }
+
   @SideBySide
   @Test
   void behindALaterReport() throws SQLException {

@@ -366,6 +366,7 @@ class PhysicalDecodingTest {
           .as(() -> ddl + "\n" + replication.cluster().logTails())
           .containsExactly(reader);
     }
+    replication.awaitOpen(); // A table that is altered right after its TRUNCATE is resynced.
   }
 
   private static Replication start(Database source) {

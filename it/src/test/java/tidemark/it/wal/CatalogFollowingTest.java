@@ -145,11 +145,13 @@ class CatalogFollowingTest {
         .isSubsetOf(Reason.UNSUPPORTED_TYPE, Reason.UNSUPPORTED_TABLE, Reason.TOO_LARGE);
   }
 
+  /** Without the one script that has the server connect to others. */
   private static List<String> scheduledIn(Path folder) throws Exception {
     Files.createDirectories(folder.resolve("results"));
     return Files.readAllLines(folder.resolve("parallel_schedule")).stream()
         .filter(line -> line.startsWith("test: "))
         .flatMap(line -> Pattern.compile(" +").splitAsStream(line).skip(1))
+        .filter(script -> !script.equals("subscription"))
         .toList();
   }
 

@@ -96,6 +96,14 @@ public record CatalogRow(
     return new String(known, start, count, UTF_8);
   }
 
+  /** For a column of a fixed length. */
+  boolean hasSame(String column, CatalogRow other) {
+    int bytes = columns.all().get(columns.position(column)).length();
+    int ours = offsetOf(column, bytes);
+    int theirs = other.offsetOf(column, bytes);
+    return Arrays.equals(known, ours, ours + bytes, other.known, theirs, theirs + bytes);
+  }
+
   /** One element of an {@code int2vector}. */
   int element(String column, int index) {
     int within = VECTOR_HEADER_BYTES + 2 * index;

@@ -11,6 +11,7 @@ final class CatalogWrites {
   final int topXid;
   final List<Version> inserted = new ArrayList<>();
   final List<Version> deleted = new ArrayList<>();
+  final Alterations alterations = new Alterations();
 
   /** The file that it has made for its next row of {@code pg_class}, or null. */
   RelationFile createdFile;

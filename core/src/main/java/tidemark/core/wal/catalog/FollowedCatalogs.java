@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import tidemark.core.log.Lsn;
+import tidemark.core.source.AlteredObject;
 import tidemark.core.wal.catalog.CatalogFile.Lookup;
 import tidemark.core.wal.catalog.CatalogFile.Version;
 import tidemark.core.wal.catalog.CatalogSnapshot.Server;
@@ -22,10 +24,10 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
  * one thread only.
  */
 public final class FollowedCatalogs {
-  private static final int TRANSACTION_BYTES = 150;
+  private static final int TRANSACTION_BYTES = 350;
 
-  /** A transaction or subtransaction, and the top-level transaction that it belongs to. */
-  public record Author(int xid, int topXid) {}
+  /** A transaction or subtransaction, its top-level transaction, and the LSN of its record. */
+  public record Author(int xid, int topXid, long lsn) {}
 
   /** The new file that {@code VACUUM FULL} or {@code CLUSTER} is giving a catalog. */
   private static final class Rewrite {
@@ -113,6 +115,7 @@ public final class FollowedCatalogs {
   public void insert(Author author, RelationFile file, long tid, CatalogRow row) {
     CatalogWrites writes = writesOf(author);
     add(writes, use(file), tid, row);
+    writes.alterations.insertedOrDeleted(row, author.lsn());
     if (row.columns().catalog() == Catalog.CLASS) {
       for (CatalogFile old : current.values()) {
         if (old.catalog().oid() == row.int32("relrewrite")) {
@@ -132,12 +135,26 @@ public final class FollowedCatalogs {
       int prefix,
       CatalogRow middle,
       int suffix) {
-    CatalogRow old = delete(author, file, oldTid);
-    add(writesOf(author), use(file), tid, old.updated(prefix, middle, suffix));
+    CatalogRow old = remove(author, file, oldTid);
+    CatalogRow row = old.updated(prefix, middle, suffix);
+    add(writesOf(author), use(file), tid, row);
+    writesOf(author).alterations.updated(old, row, author.lsn());
   }
 
-  /** Returns the row. */
-  public CatalogRow delete(Author author, RelationFile file, long tid) {
+  public void delete(Author author, RelationFile file, long tid) {
+    CatalogRow row = remove(author, file, tid);
+    writesOf(author).alterations.insertedOrDeleted(row, author.lsn());
+    if (row.columns().catalog() == Catalog.PUBLICATION_REL && committed.isOurs(row)) {
+      losesRows(author, row.int32("prrelid"));
+    }
+  }
+
+  /** The table's rows may change without being decoded. */
+  public void losesRows(Author author, int table) {
+    writesOf(author).alterations.losesRows(table, author.lsn());
+  }
+
+  private CatalogRow remove(Author author, RelationFile file, long tid) {
     Version version = use(file).at(tid);
     if (version == null) {
       throw lost("the WAL changes a row of " + use(file).catalog() + " that is not known");
@@ -217,17 +234,22 @@ public final class FollowedCatalogs {
         .forEach(writes -> writes.doubt = reason);
   }
 
-  /** Returns whether the transaction, with these subtransactions, was known here. */
-  public boolean commit(int xid, int[] subXids) {
+  /**
+   * Returns what it has altered; empty unless it or one of these subtransactions was known here.
+   */
+  public Optional<List<AlteredObject>> commit(int xid, int[] subXids) {
     List<CatalogWrites> ending = take(xid, subXids);
     if (ending.isEmpty()) {
-      return false;
+      return Optional.empty();
     }
+    Alterations alterations = new Alterations();
     for (CatalogWrites writes : ending) {
       if (writes.doubt != null) {
         throw writes.doubt;
       }
+      alterations.addAll(writes.alterations);
     }
+    alterations.noteEarlierRows(committed.view);
     List<Rewrite> finished = rewritesOf(ending);
     finished.forEach(rewrite -> replaceWith(rewrite.file));
     forgetRewrites(finished);
@@ -241,7 +263,7 @@ public final class FollowedCatalogs {
     }
     current.values().forEach(this::requireUnmoved);
     committed.requirePlainPublications(memberships);
-    return true;
+    return Optional.of(alterations.objects(committed.view));
   }
 
   /** Returns whether the transaction or subtransaction, with these children, was known here. */

@@ -23,9 +23,10 @@ public final class Layouts {
    *
    * @param table null unless it is a published table
    * @param toast whether it is the TOAST table of one
+   * @param rewritten the OID of the table whose rows it is taking over, or zero
    */
-  public record Contents(TableLayout table, boolean toast) {
-    private static final Contents NOTHING_PUBLISHED = new Contents(null, false);
+  public record Contents(TableLayout table, boolean toast, int rewritten) {
+    private static final Contents NOTHING_PUBLISHED = new Contents(null, false, 0);
   }
 
   private record Publications(Set<Integer> oids, boolean storedGenerated) {}
@@ -95,9 +96,8 @@ public final class Layouts {
    * Throws if one of these rows of {@code pg_publication_rel} publishes tables it does not name.
    */
   void requirePlainPublications(List<CatalogRow> memberships) {
-    Set<Integer> ours = publications.get(publicationNames).oids();
     for (CatalogRow membership : memberships) {
-      if (ours.contains(membership.int32("prpubid"))
+      if (isOurs(membership)
           && view.where(Catalog.CLASS, "oid", membership.int32("prrelid")).stream()
               .anyMatch(relation -> relation.character("relkind") == 'p')) {
         throw alteredPublication();
@@ -113,10 +113,16 @@ public final class Layouts {
         return new Contents(
             published(oid),
             view.where(Catalog.CLASS, "reltoastrelid", oid).stream()
-                .anyMatch(owner -> !memberships(owner.int32("oid")).isEmpty()));
+                .anyMatch(owner -> !memberships(owner.int32("oid")).isEmpty()),
+            relation.int32("relrewrite"));
       }
     }
     return Contents.NOTHING_PUBLISHED;
+  }
+
+  /** Whether this row of {@code pg_publication_rel} is one of Tidemark's. */
+  boolean isOurs(CatalogRow membership) {
+    return publications.get(publicationNames).oids().contains(membership.int32("prpubid"));
   }
 
   private RelationFile fileOf(CatalogRow relation) {
@@ -124,9 +130,8 @@ public final class Layouts {
   }
 
   private List<CatalogRow> memberships(int table) {
-    Set<Integer> ours = publications.get(publicationNames).oids();
     List<CatalogRow> rows = view.where(Catalog.PUBLICATION_REL, "prrelid", table);
-    rows.removeIf(row -> !ours.contains(row.int32("prpubid")));
+    rows.removeIf(row -> !isOurs(row));
     return rows;
   }
 

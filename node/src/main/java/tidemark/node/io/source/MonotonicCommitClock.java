@@ -70,7 +70,7 @@ public final class MonotonicCommitClock {
     }
     after = commit.lsn();
     return new WalEvent.Commit(
-        event.xid(), new TimedLsn(after, counted.micros()), event.catalogWrites());
+        event.xid(), new TimedLsn(after, counted.micros()), event.catalogWrites(), event.altered());
   }
 
   /** Whether this commit can have got that time, whichever commits came before it. */

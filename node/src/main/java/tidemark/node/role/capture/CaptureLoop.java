@@ -196,6 +196,10 @@ final class CaptureLoop {
     capture.earlyClosures().add(commit, changes);
   }
 
+  synchronized void closedFor(WalEvent.Commit commit) {
+    held.closedFor(commit);
+  }
+
   synchronized Set<UnreportedDdl.Report> reported() {
     return held.reported();
   }

@@ -31,6 +31,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.UserType;
+import tidemark.core.source.AlteredObject;
 import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.TableSelection;
@@ -192,8 +193,9 @@ final class CatalogWatch {
     Lsn scannedBefore = scannedUpTo;
     Lsn marked = sequenceMarker.mark(sequences, (at, marks) -> addEarly(probe, at, marks));
     Lsn vouched = flushed.min(marked);
-    if (!isJudged(catalog, versions)) {
+    if (!isJudged(catalog, versions) || !alteredUnreported().isEmpty()) {
       vouched = judge(probe, catalog, versions).orElse(vouched).min(vouched);
+      awaited.ifPresent(captureLoop::closedFor);
     }
     if (!scannedUpTo.equals(scannedBefore) && look.hasScanned()) {
       scannedBacklog.set(
@@ -218,6 +220,10 @@ final class CatalogWatch {
       awaitedSinceNanos = nowNanos;
     }
     return nowNanos - awaitedSinceNanos;
+  }
+
+  private List<AlteredObject> alteredUnreported() {
+    return awaited.map(WalEvent.Commit::altered).orElse(List.of());
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -302,6 +308,12 @@ final class CatalogWatch {
     ddl.doubtValuesOf(probe.withRowsElsewhere(catalog));
     if (!captureLoop.read().covers(versions.lastUnpublishedDrop())) {
       ddl.expectUnpublishedDrop(selection.get()::selects);
+    }
+    for (AlteredObject object : alteredUnreported()) {
+      ddl.doubtAltered(
+          catalog,
+          object,
+          name -> !versions.byId().containsKey(object.id()) && selection.get().selects(name));
     }
     if (versions.triggersLapsedSince(baseline.triggers())) {
       Set<Integer> changed = changedSinceBaseline(probe, catalog, versions);
