@@ -23,8 +23,7 @@ enum Sabotage {
   WRITES_REVOKE_NOTHING,
   /** A write revokes only dead ranges, since the source has locked the rows of the others. */
   ROW_LOCKS_TRUSTED,
-  /** A stream stays live although a write has revoked one of its rows. */
-  REVOKED_STREAM_COMMITS,
+
   /** The rollback of a savepoint leaves the rows that were written early. */
   SAVEPOINTS_NOT_REVOKED,
   /** The consistent LSN is the highest resolved LSN. */

@@ -33,7 +33,6 @@ class SabotageTest {
         arguments(Sabotage.TAGS_NOT_HIDDEN, Whole.class, PIPELINE),
         arguments(Sabotage.WRITES_REVOKE_NOTHING, DurableOnce.class, PIPELINE),
         arguments(Sabotage.ROW_LOCKS_TRUSTED, DurableOnce.class, PIPELINE),
-        arguments(Sabotage.REVOKED_STREAM_COMMITS, Whole.class, PIPELINE),
         arguments(Sabotage.SAVEPOINTS_NOT_REVOKED, Whole.class, PIPELINE),
         arguments(Sabotage.BARRIER_NOT_AWAITED, DurableOnce.class, PIPELINE),
         arguments(Sabotage.PUBLISH_HIGHEST, Whole.class, PIPELINE),

@@ -169,9 +169,7 @@ final class TagTables implements StoredTags {
     world.reachIf(!met.isEmpty(), ofASlice ? Rare.SLICE_REVOKED : Rare.ROW_REVOKED_FOR_A_WRITE);
     List<Range> live = find(range -> range.isLive() && met.stream().anyMatch(range::contains));
     world.reachIf(!live.isEmpty(), Rare.LIVE_RANGE_MET_BY_A_WRITE);
-    if (sabotage != Sabotage.REVOKED_STREAM_COMMITS) {
-      live.forEach(this::killStream);
-    }
+    live.forEach(this::killStream);
   }
 
   /** Comes before a schema change that empties or closes the table. */

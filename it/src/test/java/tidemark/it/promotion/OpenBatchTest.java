@@ -12,7 +12,6 @@ import static tidemark.it.promotion.Promotions.promote;
 
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,13 +90,8 @@ class OpenBatchTest {
           running.copies().forEach(copy -> eventually(() -> assertThat(copy.rows(open)).isEmpty()));
           try (OpenTransaction unusedBatch = batch(running, 3)) {
             replication.run().kill();
-            Stream<String> servers =
-                Stream.concat(running.copies().stream(), Stream.of(replication.replica()))
-                    .distinct()
-                    .map(each -> "--replica=" + each.uri());
             promote(
-                replication.cluster(),
-                Stream.concat(Stream.of("--source-lost"), servers).toArray(String[]::new));
+                replication.cluster(), "--source-lost", "--replica=" + replication.replica().uri());
           }
         }
         assertThat(contents(running.promoted(), source)).isEqualTo(expected);
