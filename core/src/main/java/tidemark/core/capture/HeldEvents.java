@@ -1,5 +1,6 @@
 package tidemark.core.capture;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +19,8 @@ import tidemark.core.source.WalEvent;
 /**
  * Keeps each commit and keepalive from capture, with all that follows it, until a later look at the
  * source's catalogs has vouched for it. DDL that fires no trigger leaves nothing in the decoded
- * WAL, so only such a look shows that there was none.
+ * WAL, so only such a look shows that there was none. The physical decoder sees all DDL, and
+ * its other commits go on by the last look.
  */
 public final class HeldEvents {
   /** What the objects around an event's bytes take on the heap, roughly. */
@@ -47,10 +49,16 @@ public final class HeldEvents {
    * @param withoutDdlLocks transactions that held no lock of DDL after the WAL had reached {@code
    *     lsn}, and were not visible yet. They still had all their locks, so the catalogs have
    *     nothing to show of them.
+   * @param stillHolds whether it holds for a later commit too, if the WAL since has written to no
+   *     catalog and has taken the sequences of these OIDs to these values
    */
   public record Look(
-      Lsn lsn, IntPredicate isVisible, boolean isScan, Lsn settled, Set<Integer> withoutDdlLocks) {
+      Lsn lsn, IntPredicate isVisible, boolean isScan, Lsn settled, Set<Integer> withoutDdlLocks, Predicate<Map<Integer, Long>> stillHolds) {
     public static final Look NONE = upTo(Lsn.ZERO, xid -> false);
+
+    public Look(Lsn lsn, IntPredicate isVisible, boolean isScan, Lsn settled, Set<Integer> withoutDdlLocks) {
+      this(lsn, isVisible, isScan, settled, withoutDdlLocks, sequences -> false);
+    }
 
     /** One that holds for all events up to that LSN. */
     public static Look upTo(Lsn lsn, IntPredicate isVisible) {
@@ -73,9 +81,16 @@ public final class HeldEvents {
   /** The open and held transactions that have changed a table. Tidemark's own change none. */
   private final Set<Integer> writers = new HashSet<>();
 
+  /** The values of the sequences that have moved since the last look or commit. */
+  private final Map<Integer, Long> movedSequences = new HashMap<>();
+
+  /** Whether the events tell of every write to a catalog since the last look. */
+  private boolean showsAllDdl;
+
   private long bytes;
   private int commits;
   private int commitsWithDdl;
+  private Lsn lastTaken = Lsn.ZERO;
   private Lsn received = Lsn.ZERO;
   private Look look = Look.NONE;
   private Lsn wanted = Lsn.ZERO;
@@ -126,7 +141,9 @@ public final class HeldEvents {
   /** Removes the next event, unless there is none or it has to wait. */
   public Optional<WalEvent> take() {
     while (commits > 0 && awaitsSettling(events.element())) {
-      bytes -= sizeOf(events.remove()); // The commit says more.
+      WalEvent.Keepalive passed = (WalEvent.Keepalive) events.remove(); // The commit says more.
+      bytes -= sizeOf(passed);
+      showsAllDdl &= passed.catalogWrites() == WalEvent.CatalogWrites.NONE;
     }
     if (events.isEmpty() || awaitsLook()) {
       return Optional.empty();
@@ -135,10 +152,14 @@ public final class HeldEvents {
     bytes -= sizeOf(event);
     if (event instanceof WalEvent.Commit commit) {
       commits--;
+      lastTaken = lastTaken.max(commit.commit().lsn());
       commitsWithDdl -= mayHaveDdl(commit) ? 1 : 0;
       writers.remove(commit.xid());
       reportedByHeld.remove(commit.xid());
       withObstacle.remove(commit.xid());
+      movedSequences.clear();
+    } else if (event instanceof WalEvent.SequenceLogged moved) {
+      movedSequences.put(moved.sequence(), moved.value());
     }
     return Optional.of(event);
   }
@@ -162,6 +183,8 @@ public final class HeldEvents {
     Need need = need();
     if (need != Need.NOTHING) {
       vouch(Look.NONE); // A commit could pass a waiting keepalive.
+      movedSequences.clear();
+      showsAllDdl = true;
     }
     return need;
   }
@@ -170,9 +193,13 @@ public final class HeldEvents {
     WalEvent next = events.peek();
     if (next instanceof WalEvent.Commit commit) {
       Lsn lsn = commit.commit().lsn();
-      return !vouchedEarlier.covers(lsn) && !(look.lsn().covers(lsn) && isJudged(commit));
+      return !vouchedEarlier.covers(lsn) && !(look.lsn().covers(lsn) && isJudged(commit)) && !needsNoLook(commit.catalogWrites());
     }
     return awaitsSettling(next) && commits == 0;
+  }
+
+  private boolean needsNoLook(WalEvent.CatalogWrites writes) {
+    return writes == WalEvent.CatalogWrites.NONE && showsAllDdl && look.stillHolds().test(movedSequences);
   }
 
   private boolean isJudged(WalEvent.Commit commit) {
@@ -214,7 +241,7 @@ public final class HeldEvents {
 
   private boolean awaitsSettling(WalEvent event) {
     return event instanceof WalEvent.Keepalive keepalive
-        && !vouchedEarlier.max(look.settled().min(look.lsn())).covers(keepalive.lsn());
+        && !vouchedEarlier.max(look.settled().min(look.lsn())).covers(keepalive.lsn()) && !needsNoLook(keepalive.catalogWrites());
   }
 
   public void vouch(Look latest) {
@@ -237,6 +264,10 @@ public final class HeldEvents {
   /** Every commit up to here is held, or has been taken. */
   public Lsn received() {
     return received;
+  }
+
+  public Lsn lastCommitTaken() {
+    return lastTaken;
   }
 
   public Lsn vouchedEarlier() {

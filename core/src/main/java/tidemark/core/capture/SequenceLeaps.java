@@ -117,6 +117,18 @@ public final class SequenceLeaps {
     lastLook = proposedLook;
   }
 
+  /** Whether the next look would need no mark for finding the sequence at this value. */
+  public boolean allows(int id, long value, SequenceMark mark, long nowNanos) {
+    Account before = accounts.get(id);
+    if (before == null || before.seen().kind() == Kind.UNKNOWN) {
+      return true; // A promotion does not set it, or takes it to be anywhere.
+    }
+    Seen seen = new Seen(id, before.seen().options(), Kind.KNOWN, value);
+    return before.seen().kind() == Kind.KNOWN
+        && seen.options().steps(before.seen().value(), value).signum() >= 0
+        && new Judgement(seen, Optional.of(before), mark, lastLook, nowNanos).mark().isEmpty();
+  }
+
   /** Of one sequence that has changed, or is seen for the first time. */
   private final class Judgement {
     private final Seen seen;

@@ -102,7 +102,11 @@ public sealed interface WalEvent {
     BY_OTHERS_AT_MOST,
     NONE,
     /** This very commit did, and no other. It is sent even if it has no changes. */
-    SOME
+    SOME;
+
+    public boolean isExact() {
+      return this == NONE || this == SOME;
+    }
   }
 
   /** Only the physical decoder tells what a transaction has {@code altered}. */
@@ -116,6 +120,12 @@ public sealed interface WalEvent {
       this(xid, commit, CatalogWrites.UNKNOWN);
     }
   }
+
+  /**
+   * A sequence gives no value beyond this one until its next such event. Only the physical decoder
+   * tells, and not of an unlogged sequence.
+   */
+  record SequenceLogged(int sequence, long value) implements WalEvent {}
 
   /** The rollback of a savepoint, or with savepoint 0 of the whole transaction. */
   record Abort(Context context) implements WalEvent {}

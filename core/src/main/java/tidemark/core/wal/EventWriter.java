@@ -107,7 +107,7 @@ final class EventWriter {
     enqueue(new Unprinted(context, change));
   }
 
-  private void send(WalEvent event) {
+  void send(WalEvent event) {
     enqueue(new PendingEvent.Ready(event));
   }
 

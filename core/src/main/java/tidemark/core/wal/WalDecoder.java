@@ -1,5 +1,6 @@
 package tidemark.core.wal;
 
+import tidemark.core.source.WalEvent;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -35,6 +36,9 @@ public final class WalDecoder {
   private static final int PREPARE = 0x10;
   private static final int ASSIGNMENT = 0x50;
   private static final int INVALIDATIONS = 0x60;
+
+  /** A sequence's record ends with its row: {@code last_value}, {@code log_cnt} and {@code is_called}. */
+  private static final int SEQUENCE_ROW_BYTES = 17;
 
   private final WalFormat format;
   private final WalRecordReader reader;
@@ -172,12 +176,21 @@ public final class WalDecoder {
         streamIfLarge(record.xid());
       }
       case WalRecord.TRANSACTION -> transactionRecord(record);
+      case WalRecord.SEQUENCE -> sequence(record);
       case WalRecord.STANDBY -> {
         if (record.listsRunningTransactions()) {
           abortCrashed(record.oldestRunningXid());
         }
       }
       default -> requireIrrelevant(record);
+    }
+  }
+
+  private void sequence(WalRecord record) {
+    if (record.database() == database && record.end() > deliverAfter) {
+      int oid = catalogs.seenBy(transactions.topXidOf(record.xid())).in(record.file()).relation();
+      long value = record.mainInt64(Math.max(0, record.mainLength() - SEQUENCE_ROW_BYTES));
+      output.send(new WalEvent.SequenceLogged(oid, value));
     }
   }
 

@@ -26,6 +26,7 @@ final class WalRecord {
   static final int STANDBY = 8;
   static final int HEAP2 = 9;
   static final int HEAP = 10;
+  static final int SEQUENCE = 15;
   static final int LOGICAL_MESSAGE = 21;
   static final int FIRST_CUSTOM = 128;
 

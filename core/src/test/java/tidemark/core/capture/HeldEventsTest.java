@@ -75,6 +75,31 @@ class HeldEventsTest {
   }
 
   @Test
+  void thePhysicalDecodersCommitsGoOnByTheLastLookUntilDdlOrALeap() {
+    for (WalEvent end :
+        List.of(
+            new WalEvent.SequenceLogged(7, 1001),
+            new WalEvent.Keepalive(new Lsn(350)),
+            physical(350, CatalogWrites.SOME))) {
+      HeldEvents events = new HeldEvents(Fixtures.TRUNCATES, 10_000, Lsn.ZERO);
+      events.add(physical(200, CatalogWrites.NONE));
+      assertThat(events.beginLook()).isEqualTo(Need.LOOK);
+      events.vouch(
+          new Look(new Lsn(200), xid -> true, false, Lsn.ZERO, Set.of(), moved -> moved.getOrDefault(7, 0L) <= 1000));
+      List.of(new WalEvent.SequenceLogged(7, 1000), physical(300, CatalogWrites.NONE), end, physical(400, CatalogWrites.NONE))
+          .forEach(events::add);
+      while (events.take().isPresent()) {
+        // As far as it goes.
+      }
+      assertThat(events.lastCommitTaken()).as("%s", end).isEqualTo(new Lsn(300));
+    }
+  }
+
+  private static WalEvent physical(int lsn, CatalogWrites writes) {
+    return new WalEvent.Commit(lsn, new TimedLsn(new Lsn(lsn), 0), writes);
+  }
+
+  @Test
   void aCommitThatHeldNoLockOfDdlNeedNotBeSeen() {
     held.add(commit(2, 200));
     held.add(change(3));

@@ -29,6 +29,19 @@ class SequenceLeapsTest {
 
   private record Reading(long lsn, long value) {}
 
+  @Test
+  void aValueFromTheWalNeedsNoLookWithinTheAllowance() {
+    Options small = new Options(1, 1, 1, Short.MAX_VALUE, 1, false);
+    List<Seen> look = List.of(new Seen(1, USUAL, Kind.KNOWN, 50), new Seen(2, small, Kind.KNOWN, 50));
+    assertThat(leaps.judge(look, new Lsn(wal), new Lsn(wal + 1), marks, 0)).isEmpty();
+    leaps.accept();
+
+    assertThat(leaps.allows(1, 20_000, null, 0)).isTrue();
+    assertThat(leaps.allows(1, 40_000, null, 0)).isFalse();
+    assertThat(leaps.allows(1, 49, null, 0)).as("it has fallen back").isFalse();
+    assertThat(leaps.allows(2, 20_000, null, 0)).as("it is near its end").isFalse();
+  }
+
   /** The first commit that a look vouches for may already hold the value that it finds. */
   @Test
   void anyEarlierReadingWithTheMarksCoversWhatALookFinds() {

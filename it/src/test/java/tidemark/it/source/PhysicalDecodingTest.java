@@ -1,5 +1,11 @@
 package tidemark.it.source;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import tidemark.core.schema.SequenceMark;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.base.postgres.Session;
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -99,6 +105,35 @@ class PhysicalDecodingTest {
       assertThat(finish(replication.cluster().command("status"), 0)).contains("Decoder physical");
       assertThat(get(replication, "metrics"))
           .contains("tidemark_decoder{decoder=\"physical\"} 1", "tidemark_decoder_mismatch 0");
+    }
+  }
+
+  /** Commits that follow each other closely go on without a look at the sequences. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE SEQUENCE s", "CREATE UNLOGGED SEQUENCE s"})
+  void aSequenceThatLeapsUnderLoadIsMarkedAheadOfItsRow(String create) throws SQLException {
+    try (Postgres server = Servers.small(Version.V18);
+        Replication replication =
+            start(createSource(server, create + "; CREATE TABLE t (k int8 PRIMARY KEY DEFAULT nextval('s'))"));
+        OpenTransaction teller = OpenTransaction.on(replication.source(), "COMMIT")) {
+      awaitPhysical(replication);
+      for (long leap = 1_000_000; leap <= 1_000_000_000_000_000L; leap *= 1000) {
+        for (int row = 0; row < 100; row++) {
+          teller.execute("INSERT INTO t DEFAULT VALUES; SELECT pg_sleep(0.002); COMMIT");
+        }
+        teller.execute("INSERT INTO t VALUES (setval('s', %d)); COMMIT".formatted(leap));
+        Lsn committed = Lsn.parse(replication.source().value("SELECT pg_current_wal_insert_lsn()"));
+        replication.assertSame();
+
+        try (Connection copy = replication.replica().connect()) {
+          SequenceMark mark =
+              Iterables.getOnlyElement(
+                  new CatalogVersions(new Session(copy)).latest().source().source().sequences().values());
+          assertThat(mark.seen()).isEqualTo(leap);
+          assertThat(mark.lsn()).isLessThan(committed.bits());
+        }
+      }
     }
   }
 

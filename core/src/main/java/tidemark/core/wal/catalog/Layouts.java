@@ -24,9 +24,10 @@ public final class Layouts {
    * @param table null unless it is a published table
    * @param toast whether it is the TOAST table of one
    * @param rewritten the OID of the table whose rows it is taking over, or zero
+   * @param relation its own OID; zero if no relation has the file
    */
-  public record Contents(TableLayout table, boolean toast, int rewritten) {
-    private static final Contents NOTHING_PUBLISHED = new Contents(null, false, 0);
+  public record Contents(TableLayout table, boolean toast, int rewritten, int relation) {
+    private static final Contents NOTHING_PUBLISHED = new Contents(null, false, 0, 0);
   }
 
   private record Publications(Set<Integer> oids, boolean storedGenerated) {}
@@ -114,7 +115,7 @@ public final class Layouts {
             published(oid),
             view.where(Catalog.CLASS, "reltoastrelid", oid).stream()
                 .anyMatch(owner -> !memberships(owner.int32("oid")).isEmpty()),
-            relation.int32("relrewrite"));
+            relation.int32("relrewrite"), oid);
       }
     }
     return Contents.NOTHING_PUBLISHED;

@@ -1,5 +1,6 @@
 package tidemark.node.io.source;
 
+import java.util.Optional;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,10 +18,12 @@ import tidemark.node.io.source.objects.SourceCatalog;
 public final class SourceLook {
   private static final String PLAIN_WRITERS = Sql.load(SourceLook.class, "plain-writers.sql");
   private static final String UNFINISHED = Sql.load(SourceLook.class, "unfinished.sql");
+  private static final String UNLOGGED_SEQUENCE = "SELECT true FROM pg_class WHERE relkind = 'S' AND relpersistence = 'u' LIMIT 1";
 
   private final Session session;
   private final CatalogTripwire tripwire;
   private final SequenceLook sequences;
+  private Optional<Boolean> hasUnloggedSequence = Optional.empty();
   private Lsn notedCommits = Lsn.ZERO;
 
   SourceLook(Session session, SourceCatalog catalog, String objectsSchema) throws SQLException {
@@ -51,17 +54,28 @@ public final class SourceLook {
 
   /** They have the DDL of all transactions that had finished at the last {@link #take}. */
   public QuickVersions versions() throws SQLException {
-    return tripwire.versions();
+    QuickVersions versions = tripwire.versions();
+    hasUnloggedSequence = hasUnloggedSequence.filter(known -> !hasScanned());
+    return versions;
   }
 
   /** They have the DDL of all transactions that are visible. */
   public QuickVersions scanVersions() throws SQLException {
+    hasUnloggedSequence = Optional.empty();
     return tripwire.scan();
   }
 
   /** Whether there has been a scan since the last {@link #take}. */
   public boolean hasScanned() {
     return tripwire.hasScanned();
+  }
+
+  /** The WAL does not tell when those move. Asks only after a scan, which follows any DDL. */
+  public boolean hasUnloggedSequence() throws SQLException {
+    if (hasUnloggedSequence.isEmpty()) {
+      hasUnloggedSequence = Optional.of(session.queryBoolean(UNLOGGED_SEQUENCE));
+    }
+    return hasUnloggedSequence.get();
   }
 
   /** The LSN up to which the transactions have finished; see {@link SettledWal}. */

@@ -134,8 +134,13 @@ public final class SourceNotes {
     raise(note, lsn, Lsn.ZERO);
   }
 
-  /** The note is on the source's disk once the WAL is flushed up to {@code writtenAt}. */
-  public record Raised(Lsn note, Lsn writtenAt) {}
+  /**
+   * The note of commits.
+   *
+   * @param writtenAt it is on the source's disk once the WAL is flushed up to here
+   * @param namesStandbys whether a commit there may have to wait for a synchronous standby
+   */
+  public record Raised(Lsn note, Lsn writtenAt, boolean namesStandbys) {}
 
   /**
    * Raises {@link Note#COMMIT_LIMIT} to where the WAL is flushed, in one round trip. A note that
@@ -144,11 +149,11 @@ public final class SourceNotes {
   public Raised noteCommits(Lsn earlier, boolean flushes) throws SQLException {
     return call(
         Note.COMMIT_LIMIT,
-        "(?, lsn, ?), lsn, pg_current_wal_insert_lsn()::text, set_config('synchronous_commit', ?, true)"
-            + " FROM int8(pg_current_wal_flush_lsn() - '0/0') lsn",
+        "(?, lsn, ?), lsn, pg_current_wal_insert_lsn()::text, current_setting('synchronous_standby_names') <> '',"
+ + " set_config('synchronous_commit', ?, true) FROM int8(pg_current_wal_flush_lsn() - '0/0') lsn",
         row -> {
           checkNotFallen(new Lsn(row.getLong(1)), earlier);
-          return new Raised(new Lsn(row.getLong(2)), Lsn.parse(row.getString(3)));
+          return new Raised(new Lsn(row.getLong(2)), Lsn.parse(row.getString(3)), row.getBoolean(4));
         },
         Note.COMMIT_LIMIT.sequence(),
         earlier.bits(),

@@ -165,6 +165,8 @@ final class CaptureLoop {
           if (nanos <= 0) {
             return held.beginLook();
           }
+        } else if (!held.isEmpty()) {
+          acknowledgements.signal().raise(); // A note may have let the last look hold again.
         }
       }
       if (need == HeldEvents.Need.NOTHING || need == HeldEvents.Need.SETTLING) {
@@ -202,6 +204,10 @@ final class CaptureLoop {
 
   synchronized Set<UnreportedDdl.Report> reported() {
     return held.reported();
+  }
+
+  synchronized Lsn lastCommit() {
+    return held.lastCommitTaken();
   }
 
   synchronized Lsn received() {

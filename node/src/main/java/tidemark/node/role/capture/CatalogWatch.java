@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -60,6 +61,9 @@ final class CatalogWatch {
    * Reading the source's locks briefly stops all who take one, and most commits are seen sooner.
    */
   private static final long INVISIBLE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A sequence's lock can end, or its mark become too high, with no trace in the WAL. */
+  private static final long LASTING_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
    * The catalogs as a look found them.
@@ -155,15 +159,14 @@ final class CatalogWatch {
         .get()
         .filter(it -> it.slot().equals(slot.name()) && it.sourceStart().equals(sourceStart))
         .ifPresent(it -> captureLoop.vouch(Look.upTo(it.end(), it.snapshot()::sees)));
-    CommitNoter noter = new CommitNoter(probe.get().notes(), captureLoop.unnoted());
+    CommitNoter noter = new CommitNoter(probe.get().notes(), captureLoop);
     while (true) {
-      Need need = captureLoop.awaitLook(schedule, noter.nanosUntilFlush());
+      Need need = captureLoop.awaitLook(schedule, noter.nanosUntilDue());
       try {
-        if (need == Need.NOTHING) {
-          noter.flush();
-        } else {
+        if (need != Need.NOTHING) {
           look(probe.get(), need, noter);
         }
+        noter.catchUp();
       } catch (SQLException e) {
         if (!Database.isLockWait(e)) {
           throw e;
@@ -207,8 +210,21 @@ final class CatalogWatch {
     if (awaited.filter(held -> snapshot.sees(held.xid()) || plain.contains(held.xid())).isEmpty()) {
       captureLoop.vouch(new Look(vouched, xid -> false, false, settled, Set.of()));
     } else {
-      Look result = new Look(vouched, snapshot::sees, look.hasScanned(), settled, plain);
-      noter.note(captureLoop.read(), vouched, () -> captureLoop.vouch(result));
+      boolean lasts =
+          awaited.get().catalogWrites().isExact()
+              && vouched.equals(flushed)
+              && isJudged(catalog, versions)
+              && !look.hasUnloggedSequence();
+      long until = System.nanoTime() + LASTING_NANOS;
+      Predicate<Map<Integer, Long>> stillHolds =
+          moved ->
+              lasts
+                  && noter.wasJustAsked()
+                  && until - System.nanoTime() > 0
+                  && isJudged(captureLoop.catalog(), versions)
+                  && sequenceMarker.allows(moved);
+      noter.passOn(
+          new Look(vouched, snapshot::sees, look.hasScanned(), settled, plain, stillHolds), lasts);
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import tidemark.core.capture.HeldEvents;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,63 +10,113 @@ import tidemark.core.log.Lsn;
 import tidemark.node.io.source.SourceNotes;
 
 /**
- * Raises the source's note of commits just after they have gone on; see {@link UnnotedCommits}.
+ * Raises the source's note of commits just after they have gone on; see {@link tidemark.core.capture.UnnotedCommits}.
  * Under load it leaves the flush to the users' next commit, so that the next look need not wait.
  */
 final class CommitNoter {
   private static final long QUIET_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** Less than a commit takes to reach a copy, which then needs no digest if the queues are lost. */
+  private static final long POLL_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** How long the source is taken to be as it was at the last note. */
+  private static final long LEASE_NANOS = Duration.ofMillis(25).toNanos();
+
   /** Bounds the commits that are remembered, and read again, for a digest. */
   private static final long MOST_UNNOTED_WAL_BYTES = 16 << 20;
 
   private final SourceNotes notes;
-  private final UnnotedCommits unnoted;
+  private final CaptureLoop captureLoop;
   private final Deque<SourceNotes.Raised> unflushed = new ArrayDeque<>();
   private Lsn note = Lsn.ZERO;
   private long raisedNanos = System.nanoTime() - QUIET_NANOS;
+  private volatile long leaseEndNanos = System.nanoTime();
 
-  CommitNoter(SourceNotes notes, UnnotedCommits unnoted) {
+  /** Whether commits may go on without a look. */
+  private boolean polls;
+
+  CommitNoter(SourceNotes notes, CaptureLoop captureLoop) {
     this.notes = notes;
-    this.unnoted = unnoted;
+    this.captureLoop = captureLoop;
   }
 
   /** Takes what a look has found. Fails if the source has gone back beneath its sessions. */
   void saw(Lsn flushed, Lsn found) throws SQLException {
     SourceNotes.checkNotFallen(found, note);
+    sawFlushed(flushed);
+  }
+
+  private void sawFlushed(Lsn flushed) {
     while (!unflushed.isEmpty() && flushed.covers(unflushed.getFirst().writtenAt())) {
-      unnoted.noted(unflushed.removeFirst().note());
+      captureLoop.unnoted().noted(unflushed.removeFirst().note());
     }
   }
 
-  /** Runs {@code passOn}, which lets the commits between the two LSNs go on, and notes those. */
-  void note(Lsn read, Lsn vouched, Runnable passOn) throws SQLException {
-    if (vouched.bits() - read.max(note).bits() > MOST_UNNOTED_WAL_BYTES) {
+  /**
+   * Lets the commits go on that the look vouches for, and notes them.
+   *
+   * @param lasts whether later ones may follow while the source {@link #wasJustAsked}
+   */
+  void passOn(HeldEvents.Look look, boolean lasts) throws SQLException {
+    if (look.lsn().bits() - captureLoop.read().max(note).bits() > MOST_UNNOTED_WAL_BYTES) {
       flush();
     }
-    passOn.run();
-    if (note.covers(vouched)) {
+    polls = lasts;
+    captureLoop.vouch(look);
+    cover(look.lsn());
+  }
+
+  /** It had not gone back then, and had no synchronous standby to wait for. For any thread. */
+  boolean wasJustAsked() {
+    return leaseEndNanos - System.nanoTime() > 0;
+  }
+
+  /** How long to wait for a look before calling {@link #catchUp}. */
+  long nanosUntilDue() {
+    if (polls) {
+      return POLL_NANOS;
+    }
+    return unflushed.isEmpty() ? Long.MAX_VALUE : raisedNanos + QUIET_NANOS - System.nanoTime();
+  }
+
+  /** Notes the commits that have gone on without a look, and flushes a note that nobody else has. */
+  void catchUp() throws SQLException {
+    boolean hadLease = wasJustAsked();
+    if (polls) {
+      cover(captureLoop.lastCommit());
+    }
+    if (!unflushed.isEmpty() && isQuiet()) {
+      flush();
+    }
+    polls &= hadLease || wasJustAsked();
+  }
+
+  private boolean isQuiet() {
+    return System.nanoTime() - raisedNanos >= QUIET_NANOS;
+  }
+
+  private void cover(Lsn commit) throws SQLException {
+    if (note.covers(commit)) {
       return;
-    } else if (System.nanoTime() - raisedNanos >= QUIET_NANOS) {
+    } else if (isQuiet()) {
       flush();
     } else {
       unflushed.add(raise(false));
     }
   }
 
-  /** How long to wait for a commit before calling {@link #flush}. */
-  long nanosUntilFlush() {
-    return unflushed.isEmpty() ? Long.MAX_VALUE : raisedNanos + QUIET_NANOS - System.nanoTime();
-  }
-
   /** Raises the note, and waits until it is on the source's disk. */
-  void flush() throws SQLException {
-    unnoted.noted(raise(true).note());
+  private void flush() throws SQLException {
+    captureLoop.unnoted().noted(raise(true).note());
     unflushed.clear();
   }
 
   private SourceNotes.Raised raise(boolean flushes) throws SQLException {
+    long asked = System.nanoTime();
     SourceNotes.Raised raised = notes.noteCommits(note, flushes);
     note = raised.note();
+    sawFlushed(note);
+    leaseEndNanos = raised.namesStandbys() || !polls ? asked : asked + LEASE_NANOS;
     raisedNanos = System.nanoTime();
     return raised;
   }

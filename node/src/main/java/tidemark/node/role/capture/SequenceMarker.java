@@ -31,16 +31,27 @@ final class SequenceMarker {
   private SequencesMoved last = NOTHING;
 
   private Lsn lastCommit = Lsn.ZERO;
+  private Map<Integer, SequenceMark> marks = Map.of();
 
   SequenceMarker(CaptureLoop captureLoop) {
     this.captureLoop = captureLoop;
+  }
+
+  /** Whether the sequences of these OIDs need no mark at these values. Not for use during a look. */
+  boolean allows(Map<Integer, Long> values) {
+    for (Map.Entry<Integer, Long> each : values.entrySet()) {
+      if (!leaps.allows(each.getKey(), each.getValue(), marks.get(each.getKey()), System.nanoTime())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the LSN up to which the look may vouch. */
   Lsn mark(SequenceLook.Result look, EarlyCommit early) throws Exception {
     Lsn commit = captureLoop.earlyClosureCommit();
     SequencesMoved pending = commit.equals(lastCommit) ? last : NOTHING;
-    Map<Integer, SequenceMark> marks = pending.applyTo(captureLoop.catalog().source().sequences());
+    marks = pending.applyTo(captureLoop.catalog().source().sequences());
     Optional<SequencesMoved> moved =
         leaps.judge(look.sequences(), look.flushed(), commit, marks, System.nanoTime());
     if (moved.isPresent()) {
@@ -49,6 +60,7 @@ final class SequenceMarker {
         // That attempt was about to pass the event that waits, and had looked at the sequences.
         return captureLoop.heldCommit().map(held -> held.commit().lsn()).orElse(look.flushed());
       }
+      marks = all.applyTo(marks);
       last = all;
       lastCommit = commit;
     }
