@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
+import tidemark.core.log.Lsn;
 import tidemark.core.source.WalEvent;
 
 /**
@@ -48,15 +49,21 @@ final class CommitHasher {
 
   private final Map<Integer, Sums> open = new HashMap<>();
   private final CRC32C checksum = new CRC32C();
+  private Lsn last = Lsn.ZERO;
 
-  /** Takes events as the stream gives them. Returns zero unless this commits a change. */
+  /**
+   * Takes events as the stream gives them. Returns zero unless this commits a change for the first
+   * time.
+   */
   long observe(WalEvent event) {
     if (event instanceof WalEvent.Row row) {
       add(row.context(), hash(row));
     } else if (event instanceof WalEvent.Commit commit) {
       Sums sums = open.remove(commit.xid());
       long total = sums == null ? 0 : sums.total();
-      return total == 0
+      boolean isRepeated = last.covers(commit.commit().lsn());
+      last = last.max(commit.commit().lsn());
+      return total == 0 || isRepeated
           ? 0
           : mix(mix(total, commit.commit().lsn().bits()), commit.commit().micros());
     } else if (event instanceof WalEvent.Truncate truncate) {

@@ -1,6 +1,5 @@
 package tidemark.core.capture;
 
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.ddl.UnreportedDdl;
 import tidemark.core.ddl.UnreportedDdl.Report;
@@ -19,8 +19,8 @@ import tidemark.core.source.WalEvent;
 /**
  * Keeps each commit and keepalive from capture, with all that follows it, until a later look at the
  * source's catalogs has vouched for it. DDL that fires no trigger leaves nothing in the decoded
- * WAL, so only such a look shows that there was none. The physical decoder sees all DDL, and
- * its other commits go on by the last look.
+ * WAL, so only such a look shows that there was none. The physical decoder sees all DDL, and its
+ * other commits go on by the last look.
  */
 public final class HeldEvents {
   /** What the objects around an event's bytes take on the heap, roughly. */
@@ -53,10 +53,20 @@ public final class HeldEvents {
    *     catalog and has taken the sequences of these OIDs to these values
    */
   public record Look(
-      Lsn lsn, IntPredicate isVisible, boolean isScan, Lsn settled, Set<Integer> withoutDdlLocks, Predicate<Map<Integer, Long>> stillHolds) {
+      Lsn lsn,
+      IntPredicate isVisible,
+      boolean isScan,
+      Lsn settled,
+      Set<Integer> withoutDdlLocks,
+      Predicate<Map<Integer, Long>> stillHolds) {
     public static final Look NONE = upTo(Lsn.ZERO, xid -> false);
 
-    public Look(Lsn lsn, IntPredicate isVisible, boolean isScan, Lsn settled, Set<Integer> withoutDdlLocks) {
+    public Look(
+        Lsn lsn,
+        IntPredicate isVisible,
+        boolean isScan,
+        Lsn settled,
+        Set<Integer> withoutDdlLocks) {
       this(lsn, isVisible, isScan, settled, withoutDdlLocks, sequences -> false);
     }
 
@@ -193,13 +203,17 @@ public final class HeldEvents {
     WalEvent next = events.peek();
     if (next instanceof WalEvent.Commit commit) {
       Lsn lsn = commit.commit().lsn();
-      return !vouchedEarlier.covers(lsn) && !(look.lsn().covers(lsn) && isJudged(commit)) && !needsNoLook(commit.catalogWrites());
+      return !vouchedEarlier.covers(lsn)
+          && !(look.lsn().covers(lsn) && isJudged(commit))
+          && !needsNoLook(commit.catalogWrites());
     }
     return awaitsSettling(next) && commits == 0;
   }
 
   private boolean needsNoLook(WalEvent.CatalogWrites writes) {
-    return writes == WalEvent.CatalogWrites.NONE && showsAllDdl && look.stillHolds().test(movedSequences);
+    return writes == WalEvent.CatalogWrites.NONE
+        && showsAllDdl
+        && look.stillHolds().test(movedSequences);
   }
 
   private boolean isJudged(WalEvent.Commit commit) {
@@ -241,7 +255,8 @@ public final class HeldEvents {
 
   private boolean awaitsSettling(WalEvent event) {
     return event instanceof WalEvent.Keepalive keepalive
-        && !vouchedEarlier.max(look.settled().min(look.lsn())).covers(keepalive.lsn()) && !needsNoLook(keepalive.catalogWrites());
+        && !vouchedEarlier.max(look.settled().min(look.lsn())).covers(keepalive.lsn())
+        && !needsNoLook(keepalive.catalogWrites());
   }
 
   public void vouch(Look latest) {

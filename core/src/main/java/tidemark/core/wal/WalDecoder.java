@@ -1,12 +1,12 @@
 package tidemark.core.wal;
 
-import tidemark.core.source.WalEvent;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.AlteredObject;
 import tidemark.core.source.SourceEvent;
+import tidemark.core.source.WalEvent;
 import tidemark.core.wal.tuple.Lz4Decompressor;
 import tidemark.core.wal.tuple.RowPrinter;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -37,7 +37,10 @@ public final class WalDecoder {
   private static final int ASSIGNMENT = 0x50;
   private static final int INVALIDATIONS = 0x60;
 
-  /** A sequence's record ends with its row: {@code last_value}, {@code log_cnt} and {@code is_called}. */
+  /**
+   * A sequence's record ends with its row: {@code last_value}, {@code log_cnt} and {@code
+   * is_called}.
+   */
   private static final int SEQUENCE_ROW_BYTES = 17;
 
   private final WalFormat format;

@@ -85,8 +85,18 @@ class HeldEventsTest {
       events.add(physical(200, CatalogWrites.NONE));
       assertThat(events.beginLook()).isEqualTo(Need.LOOK);
       events.vouch(
-          new Look(new Lsn(200), xid -> true, false, Lsn.ZERO, Set.of(), moved -> moved.getOrDefault(7, 0L) <= 1000));
-      List.of(new WalEvent.SequenceLogged(7, 1000), physical(300, CatalogWrites.NONE), end, physical(400, CatalogWrites.NONE))
+          new Look(
+              new Lsn(200),
+              xid -> true,
+              false,
+              Lsn.ZERO,
+              Set.of(),
+              moved -> moved.getOrDefault(7, 0L) <= 1000));
+      List.of(
+              new WalEvent.SequenceLogged(7, 1000),
+              physical(300, CatalogWrites.NONE),
+              end,
+              physical(400, CatalogWrites.NONE))
           .forEach(events::add);
       while (events.take().isPresent()) {
         // As far as it goes.

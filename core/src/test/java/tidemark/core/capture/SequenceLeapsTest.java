@@ -32,7 +32,8 @@ class SequenceLeapsTest {
   @Test
   void aValueFromTheWalNeedsNoLookWithinTheAllowance() {
     Options small = new Options(1, 1, 1, Short.MAX_VALUE, 1, false);
-    List<Seen> look = List.of(new Seen(1, USUAL, Kind.KNOWN, 50), new Seen(2, small, Kind.KNOWN, 50));
+    List<Seen> look =
+        List.of(new Seen(1, USUAL, Kind.KNOWN, 50), new Seen(2, small, Kind.KNOWN, 50));
     assertThat(leaps.judge(look, new Lsn(wal), new Lsn(wal + 1), marks, 0)).isEmpty();
     leaps.accept();
 

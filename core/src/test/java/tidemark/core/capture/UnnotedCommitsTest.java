@@ -29,6 +29,8 @@ class UnnotedCommitsTest {
             row(9, 0, "never committed"),
             new WalEvent.Abort(new WalEvent.Context(2, 3)),
             commit(2),
+            row(2, 0, "b"),
+            commit(2),
             commit(3));
     assertThat(proven(lsn(1), HISTORY)).isEqualTo(lsn(3));
     assertThat(proven(lsn(1), streamed)).isEqualTo(lsn(3));

@@ -1,11 +1,5 @@
 package tidemark.it.source;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import tidemark.core.schema.SequenceMark;
-import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.base.postgres.Session;
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -13,6 +7,7 @@ import static tidemark.it.source.Sources.OURS;
 import static tidemark.it.source.Sources.createSource;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -25,8 +20,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.SequenceMark;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
@@ -40,6 +38,8 @@ import tidemark.lab.rig.Postgres.Version;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Wait;
 import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogVersions;
 
 /** {@code decoding = "physical"} in a running replicator. */
 class PhysicalDecodingTest {
@@ -115,7 +115,10 @@ class PhysicalDecodingTest {
   void aSequenceThatLeapsUnderLoadIsMarkedAheadOfItsRow(String create) throws SQLException {
     try (Postgres server = Servers.small(Version.V18);
         Replication replication =
-            start(createSource(server, create + "; CREATE TABLE t (k int8 PRIMARY KEY DEFAULT nextval('s'))"));
+            start(
+                createSource(
+                    server,
+                    create + "; CREATE TABLE t (k int8 PRIMARY KEY DEFAULT nextval('s'))"));
         OpenTransaction teller = OpenTransaction.on(replication.source(), "COMMIT")) {
       awaitPhysical(replication);
       for (long leap = 1_000_000; leap <= 1_000_000_000_000_000L; leap *= 1000) {
@@ -129,7 +132,12 @@ class PhysicalDecodingTest {
         try (Connection copy = replication.replica().connect()) {
           SequenceMark mark =
               Iterables.getOnlyElement(
-                  new CatalogVersions(new Session(copy)).latest().source().source().sequences().values());
+                  new CatalogVersions(new Session(copy))
+                      .latest()
+                      .source()
+                      .source()
+                      .sequences()
+                      .values());
           assertThat(mark.seen()).isEqualTo(leap);
           assertThat(mark.lsn()).isLessThan(committed.bits());
         }

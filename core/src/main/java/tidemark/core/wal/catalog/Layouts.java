@@ -115,7 +115,8 @@ public final class Layouts {
             published(oid),
             view.where(Catalog.CLASS, "reltoastrelid", oid).stream()
                 .anyMatch(owner -> !memberships(owner.int32("oid")).isEmpty()),
-            relation.int32("relrewrite"), oid);
+            relation.int32("relrewrite"),
+            oid);
       }
     }
     return Contents.NOTHING_PUBLISHED;

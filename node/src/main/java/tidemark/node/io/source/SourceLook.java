@@ -1,8 +1,8 @@
 package tidemark.node.io.source;
 
-import java.util.Optional;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import tidemark.core.capture.SettledWal;
 import tidemark.core.ddl.QuickVersions;
@@ -18,7 +18,8 @@ import tidemark.node.io.source.objects.SourceCatalog;
 public final class SourceLook {
   private static final String PLAIN_WRITERS = Sql.load(SourceLook.class, "plain-writers.sql");
   private static final String UNFINISHED = Sql.load(SourceLook.class, "unfinished.sql");
-  private static final String UNLOGGED_SEQUENCE = "SELECT true FROM pg_class WHERE relkind = 'S' AND relpersistence = 'u' LIMIT 1";
+  private static final String UNLOGGED_SEQUENCE =
+      "SELECT true FROM pg_class WHERE relkind = 'S' AND relpersistence = 'u' LIMIT 1";
 
   private final Session session;
   private final CatalogTripwire tripwire;

@@ -150,10 +150,11 @@ public final class SourceNotes {
     return call(
         Note.COMMIT_LIMIT,
         "(?, lsn, ?), lsn, pg_current_wal_insert_lsn()::text, current_setting('synchronous_standby_names') <> '',"
- + " set_config('synchronous_commit', ?, true) FROM int8(pg_current_wal_flush_lsn() - '0/0') lsn",
+            + " set_config('synchronous_commit', ?, true) FROM int8(pg_current_wal_flush_lsn() - '0/0') lsn",
         row -> {
           checkNotFallen(new Lsn(row.getLong(1)), earlier);
-          return new Raised(new Lsn(row.getLong(2)), Lsn.parse(row.getString(3)), row.getBoolean(4));
+          return new Raised(
+              new Lsn(row.getLong(2)), Lsn.parse(row.getString(3)), row.getBoolean(4));
         },
         Note.COMMIT_LIMIT.sequence(),
         earlier.bits(),

@@ -1,6 +1,5 @@
 package tidemark.node.role.capture;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,22 +1,24 @@
 package tidemark.node.role.capture;
 
-import tidemark.core.capture.HeldEvents;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import tidemark.core.capture.UnnotedCommits;
+import tidemark.core.capture.HeldEvents;
 import tidemark.core.log.Lsn;
 import tidemark.node.io.source.SourceNotes;
 
 /**
- * Raises the source's note of commits just after they have gone on; see {@link tidemark.core.capture.UnnotedCommits}.
- * Under load it leaves the flush to the users' next commit, so that the next look need not wait.
+ * Raises the source's note of commits just after they have gone on; see {@link
+ * tidemark.core.capture.UnnotedCommits}. Under load it leaves the flush to the users' next commit,
+ * so that the next look need not wait.
  */
 final class CommitNoter {
   private static final long QUIET_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Less than a commit takes to reach a copy, which then needs no digest if the queues are lost. */
+  /**
+   * Less than a commit takes to reach a copy, which then needs no digest if the queues are lost.
+   */
   private static final long POLL_NANOS = Duration.ofMillis(4).toNanos();
 
   /** How long the source is taken to be as it was at the last note. */
@@ -79,7 +81,9 @@ final class CommitNoter {
     return unflushed.isEmpty() ? Long.MAX_VALUE : raisedNanos + QUIET_NANOS - System.nanoTime();
   }
 
-  /** Notes the commits that have gone on without a look, and flushes a note that nobody else has. */
+  /**
+   * Notes the commits that have gone on without a look, and flushes a note that nobody else has.
+   */
   void catchUp() throws SQLException {
     boolean hadLease = wasJustAsked();
     if (polls) {

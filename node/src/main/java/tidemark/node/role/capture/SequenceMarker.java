@@ -37,10 +37,13 @@ final class SequenceMarker {
     this.captureLoop = captureLoop;
   }
 
-  /** Whether the sequences of these OIDs need no mark at these values. Not for use during a look. */
+  /**
+   * Whether the sequences of these OIDs need no mark at these values. Not for use during a look.
+   */
   boolean allows(Map<Integer, Long> values) {
     for (Map.Entry<Integer, Long> each : values.entrySet()) {
-      if (!leaps.allows(each.getKey(), each.getValue(), marks.get(each.getKey()), System.nanoTime())) {
+      if (!leaps.allows(
+          each.getKey(), each.getValue(), marks.get(each.getKey()), System.nanoTime())) {
         return false;
       }
     }
