@@ -48,13 +48,14 @@ final class ChangeSplitter {
 
   /** {@code event} is the row itself, or a fragment that goes ahead of it. */
   private void splitRow(WalEvent.Row row, WalEvent.Content event, Transaction into) {
+    Router.Route route = schema.routerOf(into).route(row.table()).orElse(null);
     try {
-      if (!admits(row, into)) {
+      if (!admits(row, route, into)) {
         return;
       } else if (event instanceof WalEvent.Ahead ahead) {
-        sendAhead(ahead, into);
+        sendAhead(ahead, route, into);
       } else {
-        change(row, into);
+        change(row, route, into);
       }
     } catch (MisfitKeyException e) {
       dropMisfit(row.table(), row, into);
@@ -77,12 +78,11 @@ final class ChangeSplitter {
    * Rows of a closed table are also passed on if they match the catalog. It is not yet known
    * whether the table will be closed at their commit; if it is, the workers drop them.
    */
-  private boolean admits(WalEvent.Row event, Transaction into) {
-    Optional<Router.Route> route = schema.routerOf(into).route(event.table());
+  private boolean admits(WalEvent.Row event, Router.Route route, Transaction into) {
     if (into.dropped().contains(event.table())) {
       return false;
     }
-    int columns = route.map(known -> known.table().columns().size()).orElse(-1);
+    int columns = route == null ? -1 : route.table().columns().size();
     boolean fits =
         event.row().columns() == columns
             && (!(event instanceof WalEvent.Update update)
@@ -108,15 +108,15 @@ final class ChangeSplitter {
     }
   }
 
-  private void change(WalEvent.Row event, Transaction into) {
-    if (UnreportedNames.mayBeIn(event.row(), route(event, into))) {
+  private void change(WalEvent.Row event, Router.Route route, Transaction into) {
+    if (UnreportedNames.mayBeIn(event.row(), route)) {
       drop(event.table(), event, ClosureReason.Cause.UNREPORTED_NAME, into);
     } else if (event instanceof WalEvent.Update update) {
-      update(update, into);
+      update(update, route, into);
     } else if (event instanceof WalEvent.Insert) {
-      add(Change.Kind.INSERT, event, 0, event.row(), into);
+      add(Change.Kind.INSERT, event, 0, event.row(), route, into);
     } else {
-      add(Change.Kind.DELETE, event, 0, route(event, into).table().keyOf(event.row()), into);
+      add(Change.Kind.DELETE, event, 0, route.table().keyOf(event.row()), route, into);
     }
   }
 
@@ -124,8 +124,7 @@ final class ChangeSplitter {
    * Old values are needed only to find a row in a keyless table. Other fragments go to the channel
    * of the new row.
    */
-  private void sendAhead(WalEvent.Ahead ahead, Transaction into) {
-    Router.Route route = route(ahead.of(), into);
+  private void sendAhead(WalEvent.Ahead ahead, Router.Route route, Transaction into) {
     Tuple row = ahead.of().row();
     if (hasKey(route.table(), row) && (!ahead.old() || route.table().isKeyless())) {
       into.add(
@@ -150,8 +149,8 @@ final class ChangeSplitter {
    * An update of the key is a delete and an insert, since the two keys may be on two channels. In a
    * keyless table that is every update that changes anything.
    */
-  private void update(WalEvent.Update update, Transaction into) {
-    Table table = route(update, into).table();
+  private void update(WalEvent.Update update, Router.Route route, Transaction into) {
+    Table table = route.table();
     Tuple before = update.before().orElse(update.row());
     Tuple after = update.row().filledFrom(before);
     if (table.isKeyless() && (update.before().isEmpty() || before.hasUnchangedToast())) {
@@ -160,7 +159,7 @@ final class ChangeSplitter {
     }
     if (update.before().isEmpty() || new RowKey(table, before).equals(new RowKey(table, after))) {
       if (!table.isKeyless()) {
-        add(Change.Kind.UPDATE, update, 0, after, into);
+        add(Change.Kind.UPDATE, update, 0, after, route, into);
       }
       return;
     }
@@ -170,33 +169,32 @@ final class ChangeSplitter {
     }
     Tuple oldKey = table.keyOf(before);
     long handover =
-        after.hasUnchangedToast()
-            ? Change.handover(update.at(), route(update, into).channel(oldKey))
-            : 0;
+        after.hasUnchangedToast() ? Change.handover(update.at(), route.channel(oldKey)) : 0;
     if (after.hasUnchangedToast()) {
-      add(Change.Kind.HAND_OVER, update, handover, oldKey, into);
+      add(Change.Kind.HAND_OVER, update, handover, oldKey, route, into);
     }
-    add(Change.Kind.DELETE, update, 0, oldKey, into);
+    add(Change.Kind.DELETE, update, 0, oldKey, route, into);
     add(
         after.hasUnchangedToast() ? Change.Kind.TAKE_OVER : Change.Kind.INSERT,
         update,
         handover,
         after,
+        route,
         into);
   }
 
   private void add(
-      Change.Kind kind, WalEvent.Row event, long handover, Tuple row, Transaction into) {
-    Router.Route route = route(event, into);
+      Change.Kind kind,
+      WalEvent.Row event,
+      long handover,
+      Tuple row,
+      Router.Route route,
+      Transaction into) {
     if (!hasKey(route.table(), row)) {
       dropMisfit(event.table(), event, into);
       return;
     }
     Change change = new Change(kind, event.table(), event.context().savepoint(), handover, row);
     into.add(route.channel(row), change);
-  }
-
-  private Router.Route route(WalEvent.Row event, Transaction in) {
-    return schema.routerOf(in).route(event.table()).orElseThrow();
   }
 }

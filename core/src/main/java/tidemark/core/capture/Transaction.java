@@ -1,18 +1,16 @@
 package tidemark.core.capture;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Change;
+import tidemark.core.log.EncodedChanges;
 import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.TimedLsn;
@@ -26,8 +24,6 @@ final class Transaction {
   /** A transaction with more than this for one channel is sent in chunks, to fit into frames. */
   private static final long LARGEST_PART_BYTES = Frame.MAX_BODY_BYTES / 2;
 
-  private record Routed(int channel, Change change) {}
-
   private record Obstacle(int savepoint, Problem problem) {}
 
   private record ChangedNames(long transaction, Map<ObjectKind, Integer> oldestSavepoints) {}
@@ -40,15 +36,11 @@ final class Transaction {
   /** For each channel that has been sent chunks, the oldest savepoint with a change among them. */
   private final NavigableMap<Integer, Integer> streamedOn = new TreeMap<>();
 
-  private List<Routed> held = new ArrayList<>();
+  private HeldChanges held = new HeldChanges();
   private final UncommittedSchemaChanges schemaChanges;
   private final DroppedRows dropped = new DroppedRows();
   private long heldBytes;
 
-  /** By channel, the bytes of the first {@link #counted} of the held changes. */
-  private final Map<Integer, Long> heldOn = new HashMap<>();
-
-  private int counted;
   private Optional<ChangedNames> changedNames = Optional.empty();
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
@@ -61,20 +53,13 @@ final class Transaction {
   }
 
   void add(int channel, Change change) {
-    held.add(new Routed(channel, change));
+    held.add(channel, change);
     heldBytes += change.row().sizeBytes() + CHANGE_OVERHEAD_BYTES;
   }
 
   /** Whether it holds more for one channel than a part should have. */
   boolean overfillsAPart() {
-    while (heldBytes > LARGEST_PART_BYTES && counted < held.size()) {
-      Routed next = held.get(counted++);
-      long bytes = next.change().row().sizeBytes();
-      if (heldOn.merge(next.channel(), bytes, Long::sum) > LARGEST_PART_BYTES) {
-        return true;
-      }
-    }
-    return false;
+    return heldBytes > LARGEST_PART_BYTES && held.hasChannelAbove(LARGEST_PART_BYTES);
   }
 
   /** Records something that cannot be replicated. It matters only if the transaction commits. */
@@ -142,16 +127,14 @@ final class Transaction {
   /** Frees memory by sending the held changes ahead (rule 9 in ARCHITECTURE.md). */
   void spill() {
     takeByChannel(
-        (channel, changes) -> {
-          sendChunks(channel, changes);
-          changes.forEach(change -> streamedOn.merge(channel, change.savepoint(), Math::min));
+        (changes, channel) -> {
+          changes.forEachChunk(stream, chunk -> senders.add(channel, chunk));
+          streamedOn.merge(channel, changes.oldestSavepoint(), Math::min);
         });
   }
 
   void rollBack(int savepoint) {
-    if (held.removeIf(routed -> routed.change().savepoint() >= savepoint)) {
-      forgetCounts();
-    }
+    held.rollBack(savepoint);
     schemaChanges.rollBack(savepoint);
     dropped.rollBack(savepoint);
     changedNames.ifPresent(
@@ -168,19 +151,9 @@ final class Transaction {
 
   void commit(TimedLsn commit, int xid) {
     schemaChanges.rollBack(0); // The catalog has them by now.
-    takeByChannel((channel, changes) -> sendPart(channel, commit, xid, changes));
+    takeByChannel((changes, channel) -> sendPart(channel, commit, xid, changes));
     while (!streamedOn.isEmpty()) {
       sendPart(streamedOn.firstKey(), commit, xid, List.of());
-    }
-  }
-
-  private void sendChunks(int channel, List<Change> changes) {
-    for (int from = 0, to = 0; from < changes.size(); from = to) {
-      int end = Math.min(changes.size(), from + FrameItem.Chunk.FULL_CHANGES);
-      for (long bytes = 0; to < end && bytes < FrameItem.Chunk.FULL_BYTES; to++) {
-        bytes += changes.get(to).row().sizeBytes();
-      }
-      senders.add(channel, FrameItem.Chunk.of(stream, changes.subList(from, to)));
     }
   }
 
@@ -194,24 +167,9 @@ final class Transaction {
     }
   }
 
-  private void takeByChannel(BiConsumer<Integer, List<Change>> taker) {
-    // The sort is stable, so each channel keeps its order.
-    held.sort(Comparator.comparingInt(Routed::channel));
-    for (int next = 0; next < held.size(); ) {
-      int channel = held.get(next).channel();
-      List<Change> changes = new ArrayList<>(2);
-      while (next < held.size() && held.get(next).channel() == channel) {
-        changes.add(held.get(next++).change());
-      }
-      taker.accept(channel, changes);
-    }
-    held = new ArrayList<>(0);
+  private void takeByChannel(ObjIntConsumer<EncodedChanges> taker) {
+    held.forEachChannel(taker);
+    held = new HeldChanges();
     heldBytes = 0;
-    forgetCounts();
-  }
-
-  private void forgetCounts() {
-    heldOn.clear();
-    counted = 0;
   }
 }

@@ -83,18 +83,26 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
   }
 
   public static void writeAll(List<Change> changes, ByteWriter out) {
-    out.varint(changes.size());
-    for (Change change : changes) {
-      out.int8(KINDS.indexOf(change.kind)).varint(Integer.toUnsignedLong(change.table));
-      change.row.writeTo(out.varint(change.savepoint).varint(change.operand));
+    if (changes instanceof EncodedChanges encoded) {
+      encoded.writeTo(out);
+    } else {
+      out.list(changes, Change::writeTo);
     }
+  }
+
+  public void writeTo(ByteWriter out) {
+    row.writeTo(
+        out.int8(KINDS.indexOf(kind))
+            .varint(Integer.toUnsignedLong(table))
+            .varint(savepoint)
+            .varint(operand));
   }
 
   public static List<Change> readAll(ByteReader in) {
     return in.list(Change::read);
   }
 
-  private static Change read(ByteReader in) {
+  static Change read(ByteReader in) {
     int kind = in.int8();
     if (kind >= KINDS.size()) {
       throw in.corrupt("a change has the unknown kind " + kind);

@@ -19,6 +19,8 @@ public final class PartitionHash {
   private static final Set<Integer> INTEGERS = Set.of(TypeOid.INT2, TypeOid.INT4, TypeOid.INT8);
   private static final Set<Integer> TEXTS = Set.of(TypeOid.TEXT, TypeOid.VARCHAR);
 
+  private static final int DIGITS_THAT_FIT = 18;
+
   private final int[] positions;
   private final int[] types;
 
@@ -91,9 +93,23 @@ public final class PartitionHash {
         byte[] bytes = HexFormat.of().parseHex(row.text(position).replace("-", ""));
         return Lookup3.ofBytes(bytes, 0, bytes.length);
       }
-      return integer(Long.parseLong(row.text(position)));
+      return integer(parseInteger(row, position));
     } catch (IllegalArgumentException e) {
       throw new MisfitKeyException();
     }
+  }
+
+  /** Most keys are a few digits, which need no string to be made. */
+  private static long parseInteger(Tuple row, int position) {
+    byte[] bytes = row.array();
+    int from = row.from(position);
+    int to = row.to(position);
+    boolean isPlain = to > from && to - from <= DIGITS_THAT_FIT;
+    long value = 0;
+    for (int i = from; i < to && isPlain; i++) {
+      isPlain = bytes[i] >= '0' && bytes[i] <= '9';
+      value = 10 * value + bytes[i] - '0';
+    }
+    return isPlain ? value : Long.parseLong(row.text(position));
   }
 }

@@ -38,6 +38,7 @@ final class SourceReader {
   private static final long BESIDE_LARGE_BYTES = 8 << 20;
   private static final long THROTTLED_MILLIS = 5;
   private static final long WATCH_MILLIS = 1000;
+  private static final int ROWS_PER_LOOK_AT_THE_CLOCK = 64;
   private static final int POLLS_BEHIND = 5;
   private static final int POLLS_HELD = 10;
 
@@ -57,6 +58,7 @@ final class SourceReader {
   private volatile boolean farBehind;
   private Optional<WalEvent.Commit> heldCommit = Optional.empty();
   private int pollsHeld;
+  private long rowsFed;
   private Source.Watch watch;
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
@@ -190,7 +192,9 @@ final class SourceReader {
     } else {
       free = accept(received.at(), event);
     }
-    release(stream, walRelease);
+    if (!(event instanceof WalEvent.Row) || ++rowsFed % ROWS_PER_LOOK_AT_THE_CLOCK == 0) {
+      release(stream, walRelease);
+    }
     return free;
   }
 
