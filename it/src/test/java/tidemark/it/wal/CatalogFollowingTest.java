@@ -131,6 +131,11 @@ class CatalogFollowingTest {
       for (Process running = psql.start(); !running.waitFor(20, TimeUnit.MILLISECONDS); ) {
         comparison.catchUp();
       }
+      while (!database
+          .rows("SELECT pid FROM pg_stat_activity WHERE application_name = 'psql'")
+          .isEmpty()) {
+        comparison.catchUp(); // Its backend is still dropping temporary tables.
+      }
       comparison.assertCatalogsAsOnTheServer();
       comparison.restartFromStoredCatalogs();
     }

@@ -80,6 +80,7 @@ final class DecoderComparison implements AutoCloseable {
     this.database = database;
     this.plantedFault = plantedFault;
     reconnect();
+    CatalogReader.checkServer(session);
     session.call("SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slot);
     session.call("SELECT pg_copy_logical_replication_slot(?, ?)", slot, movingSlot());
     restartLsn = restartLsnOfMovingSlot();

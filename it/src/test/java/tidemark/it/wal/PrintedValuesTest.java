@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -15,6 +17,7 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 import tidemark.it.fixture.Schemas;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.postgres.Sql;
 
 /** Every type and every way of storing a row is printed byte for byte as {@code pgoutput} does. */
 class PrintedValuesTest {
@@ -199,6 +202,22 @@ class PrintedValuesTest {
       assertThat(database.rows("SELECT DISTINCT pg_column_compression(body) FROM " + method))
           .containsExactlyInAnyOrder("", method);
     }
+  }
+
+  /** The servers that the build fetches have neither; see {@code docs/testing.md}. */
+  @Test
+  @EnabledIfSystemProperty(named = "values.extensions", matches = "true")
+  void vectorsAndGeometries() throws Exception {
+    create(
+        Postgres.Version.DEFAULT,
+        """
+        CREATE EXTENSION vector; CREATE EXTENSION postgis;
+        CREATE TABLE vectors (dense vector, half halfvec, sparse sparsevec, several vector[]);
+        CREATE TABLE shapes (flat geometry, round geography, several geometry[]);
+        ALTER PUBLICATION everything ADD TABLE vectors, shapes""");
+
+    assertThat(assertPrintedAsByPgOutput(Sql.load(getClass(), "vectors-and-geometries.sql")))
+        .isOne();
   }
 
   @ParameterizedTest

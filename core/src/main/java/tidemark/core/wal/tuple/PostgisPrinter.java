@@ -27,6 +27,7 @@ final class PostgisPrinter {
   /** By the stored number of a kind, the one that is printed. */
   private static final int[] PRINTED_KINDS = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 15, 17, 16};
 
+  private static final int LITTLE_ENDIAN = 1;
   private static final int PRINTED_Z = 0x8000_0000;
   private static final int PRINTED_M = 0x4000_0000;
   private static final int PRINTED_SRID = 0x2000_0000;
@@ -67,6 +68,7 @@ final class PostgisPrinter {
     if (kind < POINT || kind >= PRINTED_KINDS.length || depth > MAX_DEPTH) {
       throw malformed("a geometry is of an unknown kind, or nested too deeply");
     }
+    hex(LITTLE_ENDIAN);
     number(PRINTED_KINDS[kind] | printedFlags | (srid == 0 ? 0 : PRINTED_SRID));
     if (srid != 0) {
       number(srid);
