@@ -64,7 +64,7 @@ class AnyDataTest {
               script.in(telling, script.beginning()));
         }
       }
-      try (Pairing.Running running = pairing.start(source)) {
+      try (Pairing.Running running = pairing.start(source, pairing::withItsDecoder)) {
         running.replication().assertSame();
         tellStepwise(running.replication());
         tellBatched(running.replication());

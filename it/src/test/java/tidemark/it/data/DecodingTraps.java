@@ -60,7 +60,10 @@ final class DecodingTraps {
         try (Pairing.Running running =
             pairing.start(
                 source,
-                cluster -> cluster.set("exclude", "[\"*.left_out\"]").set("queue.cap", "8MB"))) {
+                cluster ->
+                    Replication.logical(cluster)
+                        .set("exclude", "[\"*.left_out\"]")
+                        .set("queue.cap", "8MB"))) {
           DecodingTraps traps = new DecodingTraps(running, slow);
           traps.aTransactionThatSpansTheSlotsCreationArrivesOnce();
           traps.rowsArriveInTheOrderOfCommitsWhateverTheirOwnLsns();

@@ -71,7 +71,7 @@ class SchemaChangeTest {
     try (Postgres server = Postgres.start(pairing.from, settings)) {
       Database source = server.createDatabase("source");
       source.execute(script.get(0));
-      try (Pairing.Running running = pairing.start(source)) {
+      try (Pairing.Running running = pairing.start(source, pairing::withItsDecoder)) {
         Replication replication = running.replication();
         replication.assertSame();
         play(script, running);

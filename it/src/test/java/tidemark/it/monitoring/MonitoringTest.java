@@ -151,7 +151,8 @@ class MonitoringTest {
     try (Postgres server = Postgres.start()) {
       Database source = server.createDatabase("source");
       source.execute(TABLE);
-      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+      try (Replication replication =
+          Replication.between(source, Servers.newDatabase(), Replication::logical)) {
         URI page = awaitAllWell(replication);
         String walsender = source.value("SELECT active_pid FROM pg_replication_slots");
         signal("-STOP", walsender);

@@ -45,7 +45,8 @@ class BacklogTest {
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
   void transactionsAndSchemaChangesCrossTheStretches(Pairing pairing) throws SQLException {
     try (Postgres server = Postgres.start(pairing.from, Map.of());
-        Replication replication = pairing.start(create(server)).replication()) {
+        Replication replication =
+            pairing.start(create(server), Replication::logical).replication()) {
       Database source = replication.source();
       replication.assertSameAfter(WRITES);
       replication.run().kill();
@@ -119,7 +120,8 @@ class BacklogTest {
         CuttableProxy proxy = new CuttableProxy(server::port)) {
       Database source = create(server);
       Database slowed = new Database(proxy.port(), source.name());
-      try (Replication replication = Replication.between(slowed, Servers.newDatabase())) {
+      try (Replication replication =
+          Replication.between(slowed, Servers.newDatabase(), Replication::logical)) {
         replication.catchUp();
         replication.assertSameAfter(WRITES);
 
@@ -143,7 +145,8 @@ class BacklogTest {
   @Test
   void nothingIsDecodedThatASynchronizedStandbyLacks() {
     try (Postgres server = Postgres.start();
-        Replication replication = Replication.between(create(server), Servers.newDatabase())) {
+        Replication replication =
+            Replication.between(create(server), Servers.newDatabase(), Replication::logical)) {
       Database source = replication.source();
       replication.catchUp();
       replication.run().kill();
@@ -264,7 +267,7 @@ class BacklogTest {
       Database replica = Servers.newDatabase();
       String uri = source.uri().replace(":" + server.port(), ":" + proxy.port());
       LocalCluster cluster =
-          Replication.usual(LocalCluster.between(uri, replica))
+          Replication.usual(Replication.logical(LocalCluster.between(uri, replica)))
               .shape(ClusterShape.parse("queue,capture,coordination+gate+apply"))
               .start();
       try (Replication replication = new Replication(source, replica, cluster)) {
@@ -299,7 +302,8 @@ class BacklogTest {
       Database source = create(server);
       Database replica = Servers.newDatabase();
       String uri = source.uri().replace(":" + server.port(), ":" + proxy.port());
-      LocalCluster cluster = Replication.usual(LocalCluster.between(uri, replica)).start();
+      LocalCluster cluster =
+          Replication.usual(Replication.logical(LocalCluster.between(uri, replica))).start();
       try (Replication replication = new Replication(source, replica, cluster)) {
         replication.catchUp();
         replication.run().kill();

@@ -28,7 +28,8 @@ class SilentRollbackTest {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TABLE t (k int PRIMARY KEY, v text, pad text); INSERT INTO t SELECT generate_series(1, 60000); CREATE TABLE other (k serial PRIMARY KEY)");
-      try (Replication replication = Replication.between(source, Servers.newDatabase());
+      try (Replication replication =
+              Replication.between(source, Servers.newDatabase(), Replication::logical);
           Connection client = source.connect();
           Statement open = client.createStatement()) {
         replication.catchUp();
@@ -68,7 +69,8 @@ class SilentRollbackTest {
       source.execute(
           "CREATE TABLE t (k int PRIMARY KEY, v text); ALTER TABLE t ALTER v SET STORAGE EXTERNAL",
           "INSERT INTO t VALUES (1, 'kept'); CREATE TABLE other (k serial PRIMARY KEY)");
-      try (Replication replication = Replication.between(source, Servers.newDatabase());
+      try (Replication replication =
+              Replication.between(source, Servers.newDatabase(), Replication::logical);
           Connection client = source.connect();
           Statement open = client.createStatement()) {
         replication.catchUp();

@@ -137,7 +137,8 @@ class SourceFaultsTest {
                 createSource(
                     server,
                     "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (k int PRIMARY KEY, v mood)"),
-                Servers.newDatabase())) {
+                Servers.newDatabase(),
+                Replication::logical)) {
       Database source = replication.source();
       replication.catchUp();
       String walsender = awaitWalsender(replication);
@@ -163,7 +164,8 @@ class SourceFaultsTest {
         Replication replication =
             Replication.between(
                 createSource(server, "CREATE TABLE t (k int PRIMARY KEY)"),
-                Servers.newDatabase())) {
+                Servers.newDatabase(),
+                Replication::logical)) {
       Database source = replication.source();
       replication.catchUp();
       String walsender = awaitWalsender(replication);

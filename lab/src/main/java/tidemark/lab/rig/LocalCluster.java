@@ -64,6 +64,11 @@ public final class LocalCluster implements AutoCloseable {
           .ifPresent(decoding -> settings.put("decoding", decoding));
     }
 
+    public Builder setIfAbsent(String name, String value) {
+      settings.putIfAbsent(name, value);
+      return this;
+    }
+
     /** Adds another site. Waiting for an LSN is still about the first. */
     public Builder site(Site site) {
       settings.putAll(site.settings());

@@ -46,6 +46,8 @@ final class SampleAudit {
             WHERE chr(get_byte(data, 0)) IN ('B', 'I', 'U', 'D', 'T', 'C')) messages
       WHERE bytes <= ?""";
 
+  private static final String CANCELED = "57014";
+
   /** When the next sample is due. */
   private volatile long dueNanos = System.nanoTime();
 
@@ -133,10 +135,37 @@ final class SampleAudit {
     begin = Optional.empty();
   }
 
-  /** The slot must be at the sample's beginning. */
-  Optional<AuditSample.Difference> compare(Session session, String slot, AuditSample sample)
+  /**
+   * What {@code pgoutput} makes of the same commits. The slot must be at the sample's beginning.
+   * Empty if the source takes too long, as it does behind a lock, or for a large transaction on
+   * other tables: meanwhile the slot cannot be advanced.
+   */
+  Optional<AuditSample> decodeAgain(Session session, String slot, AuditSample sample)
       throws SQLException {
     long began = System.nanoTime();
+    Optional<AuditSample> expected = Optional.empty();
+    session.execute("SET statement_timeout = '5s'");
+    try {
+      expected = Optional.of(peek(session, slot, sample));
+    } catch (SQLException e) {
+      if (!CANCELED.equals(e.getSQLState())) {
+        throw e;
+      }
+    }
+    session.execute("SET statement_timeout = 0");
+    // Someone else may have advanced the slot, and the source has then left transactions out.
+    if (!session.queryBoolean(
+        "SELECT confirmed_flush_lsn <= ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+        sample.after().toString(),
+        slot)) {
+      throw new SQLException("something else has advanced the slot", "55000");
+    }
+    finish(Math.max(SHORTEST_PAUSE_NANOS, PAUSE_FACTOR * (System.nanoTime() - began)));
+    return expected;
+  }
+
+  private static AuditSample peek(Session session, String slot, AuditSample sample)
+      throws SQLException {
     AuditSample expected = new AuditSample(sample.after());
     PgOutput decoder = new PgOutput();
     session
@@ -150,16 +179,6 @@ final class SampleAudit {
             String.join(",", SourceObjects.publications(slot)),
             MAX_PEEKED_BYTES)
         .forEach(message -> decoder.decode(message).ifPresent(expected::add));
-    // Someone else may have advanced the slot, and the source has then left transactions out.
-    boolean complete =
-        session.queryBoolean(
-            "SELECT confirmed_flush_lsn <= ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
-            sample.after().toString(),
-            slot);
-    if (!complete) {
-      throw new SQLException("something else has advanced the slot", "55000");
-    }
-    finish(Math.max(SHORTEST_PAUSE_NANOS, PAUSE_FACTOR * (System.nanoTime() - began)));
-    return sample.compareWith(expected);
+    return expected;
   }
 }

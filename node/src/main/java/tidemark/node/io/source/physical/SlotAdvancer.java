@@ -96,12 +96,12 @@ final class SlotAdvancer {
         Optional<AuditSample> sample = audit.sampleBelow(target);
         if (sample.isPresent() && !audit.dropIfCostly(session, access.slot(), sample.get())) {
           advance(session, sample.get().after());
-          Optional<AuditSample.Difference> difference =
-              audit.compare(session, access.slot(), sample.get());
+          Optional<AuditSample> expected = audit.decodeAgain(session, access.slot(), sample.get());
+          Optional<AuditSample.Difference> difference = expected.flatMap(sample.get()::compareWith);
           if (difference.isPresent()) {
             return turnOff(session, difference.get());
           }
-          decoding.audited(sample.get().transactions());
+          decoding.audited(expected.isPresent() ? sample.get().transactions() : 0);
         }
         long began = System.nanoTime();
         advance(session, audit.holdBack(target));
