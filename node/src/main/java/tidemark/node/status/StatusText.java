@@ -138,7 +138,7 @@ public final class StatusText {
 
   private void nodes(List<Status.Node> nodes) {
     TextTable grid =
-        new TextTable("node", "host", "state", "roles", ">channels", "safe to stop", "problem");
+        new TextTable("node", "host", "state", "safe to stop", "roles", ">channels", "problem");
     nodes.stream()
         .sorted(
             Comparator.comparing((Status.Node node) -> !Boolean.FALSE.equals(node.up()))
@@ -150,11 +150,11 @@ public final class StatusText {
                     node.name(),
                     node.host(),
                     node.up() == null ? "unknown" : node.up() ? "up" : "DOWN",
+node.safeToStop() ? "yes" : "no",
                     node.roles().stream()
                         .map(role -> node.leads().contains(role) ? role + " (leads)" : role)
                         .collect(Collectors.joining(", ")),
                     node.roles().contains("apply") ? node.channels() : null,
-                    node.safeToStop() ? "yes" : "no",
                     firstLine(node.problem())));
     show(grid, nodes.size(), 2);
   }
