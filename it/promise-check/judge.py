@@ -36,7 +36,8 @@ PROMISES = {
     59: "the promoted database is the source's like", 60: "other sites go on after a promotion",
 }
 HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51)
-RESTARTS, LOST_DISKS, CUTS = ("kill", "stop", "power", "old", "empty", "restore", "stranger"), ("old", "empty"), ("cut", "mute", "deaf", "lossy", "reset")
+RESTARTS, LOST_DISKS = ("kill", "stop", "power", "old", "empty", "restore", "stranger"), ("old", "empty")
+CUTS = ("cut", "mute", "deaf", "lossy", "reset", "narrow")
 FAULTS = RESTARTS + CUTS + ("freeze", "image", "full", "lock", "lose_slot", "tamper")
 NEVER_ALTERED = ("bank.tellers", "bank.holds", "bank.journal", "bank.quiet", "bank.branches", "bank.documents", "bank.bulk", "bank.indexed", *KINDS)
 # What a planned promotion of this source cannot copy: excluded tables, and the rows that a materialized view has stored.
