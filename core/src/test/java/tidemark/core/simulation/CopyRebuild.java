@@ -29,6 +29,7 @@ final class CopyRebuild {
   private final Map<Integer, QueueOffset> offsets = new TreeMap<>();
   private Node work;
   private boolean failed;
+  private int startsAtBeginning;
   private List<CopyServer> targets;
   private TimedLsn startGate;
   private Consumer<RebuildAction.CaptureState.Outcome> onCaptureState;
@@ -54,6 +55,7 @@ final class CopyRebuild {
   }
 
   private void begin(RebuildAction action) {
+    startsAtBeginning = copy.isUp() ? copy.starts() : 0;
     if (action instanceof RebuildAction.ReadFirstFrames read) {
       gate.askZooKeeper(
           work,
@@ -250,7 +252,9 @@ final class CopyRebuild {
   /** As {@code RebuildRunner.supervise}. */
   private void supervise() {
     Optional<String> why = gate.controller.whyRebuildMustEnd(name);
-    if (why.isEmpty()) {
+    if (copy.site.isOneServer() && copy.starts() != startsAtBeginning) {
+      fail();
+    } else if (why.isEmpty()) {
       work.after(POLL_MILLIS, this::supervise);
     } else {
       gate.world.reach(

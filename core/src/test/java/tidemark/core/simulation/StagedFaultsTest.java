@@ -134,10 +134,9 @@ class StagedFaultsTest {
     cluster.world().after(19_000, check);
   }
 
-  /** This shows an open bug, {@code restarted-site-stays-closed-while-capture-is-down}. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})
-  void aServerThatRestartsWhileItsRebuildWaitsIsExpectedToStayClosed(long seed) {
+  void aServerThatRestartsWhileItsRebuildWaitsIsReopened(long seed) {
     // A site with shards is no peer for a single server, which is so left with the source.
     Scenario scenario =
         scenario(
@@ -164,7 +163,7 @@ class StagedFaultsTest {
 
     assertThat(undisturbed.failure()).isEmpty();
     assertThat(undisturbed.reached()).contains(Rare.REBUILT_FROM_SOURCE);
-    assertThat(restarted.broke(AnswersAfterRestart.class)).as("%s", restarted.failure()).isTrue();
+    assertThat(restarted.failure()).isEmpty();
   }
 
   private static Scenario scenario(int shards, int queueCapBytes, Scenario.SiteLayout... sites) {

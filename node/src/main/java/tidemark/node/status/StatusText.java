@@ -150,7 +150,7 @@ public final class StatusText {
                     node.name(),
                     node.host(),
                     node.up() == null ? "unknown" : node.up() ? "up" : "DOWN",
-node.safeToStop() ? "yes" : "no",
+                    node.safeToStop() ? "yes" : "no",
                     node.roles().stream()
                         .map(role -> node.leads().contains(role) ? role + " (leads)" : role)
                         .collect(Collectors.joining(", ")),

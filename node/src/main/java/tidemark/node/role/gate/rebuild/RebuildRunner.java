@@ -1,6 +1,7 @@
 package tidemark.node.role.gate.rebuild;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import tidemark.core.controller.RebuildEvent;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.ServerWatch;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SchemaHistory;
@@ -122,6 +124,9 @@ public final class RebuildRunner {
   /** A server whose disk hangs still answers. The controller decides whether to wait for it. */
   private void supervise(Scope scope, List<Copy> targets) {
     loadWatch.start(scope, targets, () -> controller.post(new RebuildEvent.Hangs(copy.name())));
+    if (!copy.behindHead()) {
+      scope.spawn("watching for a restart", () -> failOnRestart(scope));
+    }
     scope.spawn(
         "supervising the build",
         () -> {
@@ -132,6 +137,16 @@ public final class RebuildRunner {
             }
           }
         });
+  }
+
+  /**
+   * The gate reopens a server only between rebuilds, and this one may wait long before it loads.
+   */
+  private void failOnRestart(Scope scope) throws SQLException, InterruptedException {
+    Session session = Database.replica(copy.uri()).open(scope, "watch");
+    for (; ; Thread.sleep(POLL_MILLIS)) {
+      session.ping();
+    }
   }
 
   private Duration patience() {
