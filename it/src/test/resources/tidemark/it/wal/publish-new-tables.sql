@@ -1,7 +1,8 @@
 -- New tables are published by an event trigger, as Tidemark's are.
 CREATE PUBLICATION everything;
 CREATE SCHEMA rig;
-CREATE FUNCTION rig.publish() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+CREATE FUNCTION rig.publish() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+  SET lock_timeout = '1s' AS $$
 DECLARE
   t regclass;
 BEGIN
