@@ -17,6 +17,7 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
  */
 public final class Layouts {
   private static final int HEAP_ACCESS_METHOD = 2;
+  private static final int PG_CATALOG = 11;
 
   /**
    * What a file holds.
@@ -148,7 +149,7 @@ public final class Layouts {
     Set<Integer> key = keyColumns(oid, identity);
     return new TableLayout(
         oid,
-        view.only(Catalog.NAMESPACE, "oid", relation.int32("relnamespace")).name("nspname"),
+        schemaName(relation.int32("relnamespace")),
         relation.name("relname"),
         identity,
         types.columns(
@@ -156,6 +157,11 @@ public final class Layouts {
             publications.get(publicationNames).storedGenerated() ? "s" : "",
             number -> identity == 'f' || key.contains(number)),
         obstacle(relation, memberships));
+  }
+
+  /** As {@code pgoutput} gives it. */
+  private String schemaName(int oid) {
+    return oid == PG_CATALOG ? "" : view.only(Catalog.NAMESPACE, "oid", oid).name("nspname");
   }
 
   private static Optional<String> obstacle(CatalogRow relation, List<CatalogRow> memberships) {
