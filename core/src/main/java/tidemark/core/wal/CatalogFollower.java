@@ -79,7 +79,7 @@ public final class CatalogFollower {
     if (record.resourceManager() == WalRecord.TRANSACTION) {
       end(
           record,
-          TransactionEnd.parse(record, WalFormat.of(server.majorVersion()), server.database()));
+          TransactionEnd.parse(record, WalFormat.of(server.majorVersion())));
     } else {
       follow(record, xid -> logged.topXid());
     }

@@ -1,5 +1,7 @@
 package tidemark.core.wal;
 
+import java.util.Set;
+import tidemark.core.wal.tuple.RelationFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -36,6 +38,9 @@ final class ChangeDecoder {
 
   private static final int TUPLE_HEADER_BYTES = 5;
 
+  /** The OIDs of {@code pg_statistic}, {@code pg_statistic_ext_data} and their TOAST tables. */
+  private static final Set<Integer> STATISTICS_CATALOGS = Set.of(2619, 3429, 2840, 3430);
+
   private final OpenTransactions transactions;
   private final CatalogFollower catalogs;
   private final int database;
@@ -54,13 +59,23 @@ final class ChangeDecoder {
     if (kind != null) {
       rows(kind, record);
     } else if (record.isCommandIdIn(database)) {
-      transactions.findOrBegin(record.xid()).wroteCatalog();
+      catalogWrite(record);
     } else if (record.resourceManager() == WalRecord.HEAP) {
       switch (record.operation()) {
         case HEAP_CONFIRM -> confirm(record);
         case HEAP_TRUNCATE -> truncate(record);
         default -> {}
       }
+    }
+  }
+
+  /** The record names the catalog's file. An {@code ANALYZE} is no reason to look at the source. */
+  private void catalogWrite(WalRecord record) {
+    OpenTransaction transaction = transactions.findOrBegin(record.xid());
+    RelationFile file = new RelationFile(record.mainInt32(16), record.mainInt32(24));
+    if (!transaction.wroteAnyCatalog()
+        && !STATISTICS_CATALOGS.contains(catalogs.committed().in(file).relation())) {
+      transaction.wroteCatalog();
     }
   }
 

@@ -56,7 +56,7 @@ final class EventWriter {
   }
 
   void commit(OpenTransaction transaction, TransactionEnd commit, List<AlteredObject> altered) {
-    boolean wroteCatalog = transaction.wroteAnyCatalog() || commit.changedCatalogs();
+    boolean wroteCatalog = transaction.wroteAnyCatalog();
     if (transaction.isStreamed()) {
       stream(transaction);
     } else if (transaction.changeBytes() > 0) {

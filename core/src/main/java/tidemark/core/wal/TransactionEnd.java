@@ -7,7 +7,6 @@ package tidemark.core.wal;
  * @param lsn the LSN at which it ends
  * @param micros the commit time as {@code pgoutput} reports it, counted from 2000
  * @param subXids the subtransactions that end with it; those rolled back earlier are not listed
- * @param changedCatalogs whether it invalidates anything in the replicated database's caches
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and there may be millions.
 record TransactionEnd(
@@ -16,8 +15,7 @@ record TransactionEnd(
     long lsn,
     long micros,
     int[] subXids,
-    boolean commits,
-    boolean changedCatalogs) {
+    boolean commits) {
 
   // Operations of the transaction resource manager.
   static final int COMMIT = 0x00;
@@ -44,7 +42,7 @@ record TransactionEnd(
   private static final int INVALIDATION_BYTES = 16;
   private static final int[] NO_XIDS = {};
 
-  static TransactionEnd parse(WalRecord record, WalFormat format, int database) {
+  static TransactionEnd parse(WalRecord record, WalFormat format) {
     Sections in = new Sections(record);
     long micros = record.mainInt64(in.take(8));
     int flags = (record.info() & HAS_FLAGS) == 0 ? 0 : record.mainInt32(in.take(4));
@@ -61,7 +59,9 @@ record TransactionEnd(
     if ((flags & DROPPED_STATISTICS) != 0) {
       in.skipArray(format.statisticsItemBytes());
     }
-    boolean changedCatalogs = (flags & INVALIDATIONS) != 0 && in.invalidates(database);
+    if ((flags & INVALIDATIONS) != 0) {
+ in.skipArray(INVALIDATION_BYTES);
+}
     int xid = (flags & PREPARED_XID) == 0 ? record.xid() : record.mainInt32(in.take(4));
     if ((flags & PREPARED_NAME) != 0) {
       in.skipString();
@@ -78,8 +78,7 @@ record TransactionEnd(
         record.end(),
         micros,
         subXids,
-        record.operation() == COMMIT || record.operation() == COMMIT_PREPARED,
-        changedCatalogs);
+        record.operation() == COMMIT || record.operation() == COMMIT_PREPARED);
   }
 
   /** A cursor in the record's main data. */
@@ -111,14 +110,6 @@ record TransactionEnd(
         xids[i] = record.mainInt32(take(4));
       }
       return xids;
-    }
-
-    boolean invalidates(int database) {
-      boolean found = false;
-      for (int left = count(INVALIDATION_BYTES); left > 0; left--) {
-        found |= record.mainInt32(take(INVALIDATION_BYTES) + 4) == database;
-      }
-      return found;
     }
 
     void skipArray(int itemBytes) {

@@ -229,7 +229,7 @@ public final class WalDecoder {
   }
 
   private TransactionEnd end(WalRecord record) {
-    return TransactionEnd.parse(record, format, database);
+    return TransactionEnd.parse(record, format);
   }
 
   private void commit(TransactionEnd commit) {

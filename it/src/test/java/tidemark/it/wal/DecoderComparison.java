@@ -1,5 +1,6 @@
 package tidemark.it.wal;
 
+import tidemark.core.source.WalEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -62,6 +63,7 @@ final class DecoderComparison implements AutoCloseable {
   private final NavigableMap<Lsn, Lsn> handovers = new TreeMap<>();
 
   private final List<UndecodableWalException> doubts = new ArrayList<>();
+  private final List<WalEvent.Commit> catalogCommits = new ArrayList<>();
   private Lsn restartLsn;
   private Scope scope = new Scope();
   private Session session;
@@ -257,6 +259,9 @@ final class DecoderComparison implements AutoCloseable {
   private void drain() {
     for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
       decoded.add(event);
+      if (event.event() instanceof WalEvent.Commit commit && commit.catalogWrites() == WalEvent.CatalogWrites.SOME) {
+        catalogCommits.add(commit);
+      }
     }
     if (stored.isLong()) {
       beginNewLog();
@@ -306,6 +311,14 @@ final class DecoderComparison implements AutoCloseable {
 
   CommittedTransactions decoded() {
     return decoded;
+  }
+
+  /** Those since the last call that have written to a catalog. */
+  List<WalEvent.Commit> takeCatalogCommits() throws IOException, SQLException {
+    catchUp();
+    List<WalEvent.Commit> taken = List.copyOf(catalogCommits);
+    catalogCommits.clear();
+    return taken;
   }
 
   /** Those that led to a handover. */

@@ -1,5 +1,6 @@
 package tidemark.it.wal;
 
+import tidemark.core.source.WalEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -190,6 +191,36 @@ class WalDecoderTest {
         "SELECT pg_logical_emit_message(true, 'note', repeat('x', 3000000))",
         "INSERT INTO bulk VALUES (7, noise(100000))");
     assertThat(comparison.assertSameAsPgOutput()).isGreaterThan(26);
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void aCommitNamesOnlyTheTablesThatReadersSeeAltered(Postgres.Version version) throws Exception {
+    start(version);
+    database.execute(BATCH, "INSERT INTO keyed VALUES (1)", "ANALYZE bulk, keyed", "VACUUM keyed");
+    assertThat(comparison.takeCatalogCommits()).isEmpty();
+
+    database.execute(
+        "VACUUM FULL keyed, pg_class",
+        "REINDEX TABLE CONCURRENTLY keyed",
+        "TRUNCATE bulk",
+        "GRANT SELECT (n) ON keyed TO PUBLIC",
+        "CREATE TEMP TABLE scratch () INHERITS (bulk)");
+    assertThat(comparison.takeCatalogCommits()).isNotEmpty().flatMap(WalEvent.Commit::altered).isEmpty();
+
+    for (String ddl :
+        List.of(
+            "ALTER TABLE keyed ALTER n TYPE int8 USING n + 1",
+            "ALTER TABLE keyed RENAME n TO m",
+            "ALTER TABLE keyed DROP CONSTRAINT keyed_pkey",
+            "ALTER PUBLICATION everything DROP TABLE keyed")) {
+      database.execute(ddl);
+      assertThat(comparison.takeCatalogCommits())
+          .as(ddl)
+          .flatMap(WalEvent.Commit::altered)
+          .map(object -> database.value("SELECT " + object.id() + "::regclass"))
+          .containsExactly("keyed");
+    }
   }
 
   /** Runs each script, then writes to every table so that stale layouts would show. */
