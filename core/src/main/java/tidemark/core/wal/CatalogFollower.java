@@ -77,9 +77,7 @@ public final class CatalogFollower {
     int length = logged.bytes().length;
     record.load(logged.bytes(), 0, length, length, logged.start(), logged.end());
     if (record.resourceManager() == WalRecord.TRANSACTION) {
-      end(
-          record,
-          TransactionEnd.parse(record, WalFormat.of(server.majorVersion())));
+      end(record, TransactionEnd.parse(record, WalFormat.of(server.majorVersion())));
     } else {
       follow(record, xid -> logged.topXid());
     }

@@ -1,16 +1,16 @@
 package tidemark.core.wal;
 
-import java.util.Set;
-import tidemark.core.wal.tuple.RelationFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.wal.Change.Row.Kind;
 import tidemark.core.wal.catalog.Layouts;
+import tidemark.core.wal.tuple.RelationFile;
 import tidemark.core.wal.tuple.TableLayout;
 import tidemark.core.wal.tuple.ToastValues;
 import tidemark.core.wal.tuple.UndecodableWalException;

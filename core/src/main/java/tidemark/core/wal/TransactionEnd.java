@@ -9,13 +9,7 @@ package tidemark.core.wal;
  * @param subXids the subtransactions that end with it; those rolled back earlier are not listed
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and there may be millions.
-record TransactionEnd(
-    int xid,
-    long start,
-    long lsn,
-    long micros,
-    int[] subXids,
-    boolean commits) {
+record TransactionEnd(int xid, long start, long lsn, long micros, int[] subXids, boolean commits) {
 
   // Operations of the transaction resource manager.
   static final int COMMIT = 0x00;
@@ -60,8 +54,8 @@ record TransactionEnd(
       in.skipArray(format.statisticsItemBytes());
     }
     if ((flags & INVALIDATIONS) != 0) {
- in.skipArray(INVALIDATION_BYTES);
-}
+      in.skipArray(INVALIDATION_BYTES);
+    }
     int xid = (flags & PREPARED_XID) == 0 ? record.xid() : record.mainInt32(in.take(4));
     if ((flags & PREPARED_NAME) != 0) {
       in.skipString();

@@ -1,6 +1,5 @@
 package tidemark.it.wal;
 
-import tidemark.core.source.WalEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.function.UnaryOperator;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.core.source.SourceEvent;
+import tidemark.core.source.WalEvent;
 import tidemark.core.wal.CatalogFollower;
 import tidemark.core.wal.WalDecoder;
 import tidemark.core.wal.catalog.Catalog;
@@ -259,7 +259,8 @@ final class DecoderComparison implements AutoCloseable {
   private void drain() {
     for (SourceEvent event = decoder.poll(); event != null; event = decoder.poll()) {
       decoded.add(event);
-      if (event.event() instanceof WalEvent.Commit commit && commit.catalogWrites() == WalEvent.CatalogWrites.SOME) {
+      if (event.event() instanceof WalEvent.Commit commit
+          && commit.catalogWrites() == WalEvent.CatalogWrites.SOME) {
         catalogCommits.add(commit);
       }
     }

@@ -1,6 +1,5 @@
 package tidemark.it.wal;
 
-import tidemark.core.source.WalEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.core.source.WalEvent;
 import tidemark.core.wal.catalog.Catalog;
 import tidemark.core.wal.catalog.CatalogSnapshot;
 import tidemark.core.wal.tuple.UndecodableWalException;
@@ -206,7 +206,10 @@ class WalDecoderTest {
         "TRUNCATE bulk",
         "GRANT SELECT (n) ON keyed TO PUBLIC",
         "CREATE TEMP TABLE scratch () INHERITS (bulk)");
-    assertThat(comparison.takeCatalogCommits()).isNotEmpty().flatMap(WalEvent.Commit::altered).isEmpty();
+    assertThat(comparison.takeCatalogCommits())
+        .isNotEmpty()
+        .flatMap(WalEvent.Commit::altered)
+        .isEmpty();
 
     for (String ddl :
         List.of(

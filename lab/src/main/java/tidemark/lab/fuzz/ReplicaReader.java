@@ -26,7 +26,7 @@ final class ReplicaReader implements AutoCloseable {
       """
       SELECT format('%I.%I', n.nspname, c.relname)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-      WHERE c.relkind = 'v' AND n.nspname !~ '^(pg_|tidemark|information_schema)'
+      WHERE c.relkind = 'v' AND n.nspname !~ '^(pg_|tidemark|information_schema)' AND (n.nspname, c.relname) <> ('audit', 'pair')
         AND c.relname !~ '^_tm_(covered|spent)_' ORDER BY 1""";
 
   /** The outer join gives the LSN for an empty table too. */
