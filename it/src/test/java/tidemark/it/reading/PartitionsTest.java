@@ -1,5 +1,7 @@
 package tidemark.it.reading;
 
+import static tidemark.it.fixture.Commands.finish;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -28,6 +30,7 @@ class PartitionsTest {
       CREATE TABLE moves PARTITION OF jan FOR VALUES IN ('in', 'out');
       CREATE TABLE feb (LIKE postings); INSERT INTO feb VALUES ('2027-02-01', 'in', 16);
       INSERT INTO postings VALUES ('2026-12-31', 'in', 1), ('2027-01-01', NULL, 2), ('2027-01-31', 'a, ''fee'')', 4), ('2027-01-01', 'out', 8);
+      CREATE EXTENSION pg_trgm; CREATE INDEX ON postings USING gin ("the kind" gin_trgm_ops);
       CREATE VIEW total AS SELECT sum(amount) FROM postings
       """;
 
@@ -47,6 +50,7 @@ class PartitionsTest {
                   "BEGIN; DELETE FROM tidemark.serving; " + TOTAL + " WHERE day > '2028-01-01'"))
           .isEqualTo("40001");
 
+      assertThat(refusal(replica, "SELECT tidemark.create_index('postings', 'btree (none_such)')")).isEqualTo("42703");
       replica.execute("GRANT SELECT ON postings TO pg_monitor");
       try (Connection first = replica.connect();
           Statement report = first.createStatement();
@@ -75,7 +79,23 @@ class PartitionsTest {
               + " ALTER TABLE postings ATTACH PARTITION feb FOR VALUES FROM ('2029-01-01') TO (MAXVALUE)",
           "62");
       assertThat(scanned(replication, "day > '2028-01-01'")).containsExactly("feb", "rest");
+      getTheSourcesIndexesAndDeclaredOnes(replication);
     }
+  }
+
+  private static void getTheSourcesIndexesAndDeclaredOnes(Replication replication) {
+    Database replica = replication.replica();
+    String indexes =
+        "SELECT count(*) FILTER (WHERE indexdef ~ 'trgm'), count(*) FILTER (WHERE indexdef ~ 'amount')"
+            + " FROM pg_indexes WHERE tablename ^@ 'current_'";
+    replica.execute("SELECT tidemark.create_index('postings', 'btree (amount)')");
+    replication.awaitRows(replica, indexes, "5|4");
+    change(replication, "CREATE TABLE other PARTITION OF jan DEFAULT", "62");
+    replication.awaitRows(replica, indexes, "6|5");
+    finish(replication.cluster().command("resync", "--all", "--yes"), 0);
+    replication.awaitRows(replica, indexes, "6|5");
+    replica.execute("SELECT tidemark.drop_index('postings', 'btree (amount)')");
+    replication.awaitRows(replica, indexes, "6|0");
   }
 
   private static void change(Replication replication, String ddl, String total) {

@@ -1,5 +1,7 @@
 package tidemark.node.io.replica.ddl;
 
+import tidemark.node.io.replica.layout.DeclaredIndexes;
+
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
@@ -24,10 +26,12 @@ public final class IndexBuilder {
   private final Session session;
   private final CatalogVersions catalogVersions;
   private final UsersIndexes usersIndexes;
+  private final DeclaredIndexes declaredIndexes;
 
   /** The ids of the tables whose indexes may differ from their definitions. */
   private final Set<Integer> due = new LinkedHashSet<>();
 
+  private long seenExtensions;
   private long seenCatalogNumber = -1;
   private Catalog catalog = Catalog.EMPTY;
   private Map<Integer, Table> tables = Map.of();
@@ -37,12 +41,14 @@ public final class IndexBuilder {
     this.session = session;
     session.execute("SET maintenance_work_mem = '256MB'");
     usersIndexes = new UsersIndexes(session);
+    declaredIndexes = new DeclaredIndexes(session);
     catalogVersions = new CatalogVersions(session);
   }
 
   public void run() throws SQLException, InterruptedException {
     while (true) {
       followCatalog();
+      followExtensions();
       boolean settled = true;
       for (int id : List.copyOf(due)) {
         due.remove(id);
@@ -51,6 +57,7 @@ public final class IndexBuilder {
           settled = false;
         }
       }
+      declaredIndexes.reconcile(catalog, seenCatalogNumber);
       usersIndexes.buildPending(catalog);
       Thread.sleep(settled ? PAUSE_MILLIS : RETRY_MILLIS);
     }
@@ -71,6 +78,15 @@ public final class IndexBuilder {
   private boolean isCurrent(Table table) throws SQLException {
     followCatalog();
     return table.equals(tables.get(table.id()));
+  }
+
+  /** An index that was left out may have needed an extension, which comes with its commit. */
+  private void followExtensions() throws SQLException {
+    long extensions = session.number("SELECT sum(oid::int8)::int8 FROM pg_extension");
+    if (extensions != seenExtensions) {
+      due.addAll(Maps.filterValues(tables, table -> !table.indexes().isEmpty()).keySet());
+      seenExtensions = extensions;
+    }
   }
 
   private void followCatalog() throws SQLException {

@@ -35,6 +35,7 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, "row-filter.sql")
         + (onHead ? "" : Sql.load(ReaderSchema.class, "parents.sql"))
         + (onHead ? "" : Sql.load(ReaderSchema.class, "stop-at-ddl.sql"))
+        + (onHead ? "" : Sql.load(ReaderSchema.class, "declared-indexes.sql"))
         + Sql.load(ReaderSchema.class, "no-jit.sql")
         + Sql.load(ReaderSchema.class, "only.sql")
         + Sql.load(ReaderSchema.class, "virtual-column.sql")
