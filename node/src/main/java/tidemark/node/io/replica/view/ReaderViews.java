@@ -369,7 +369,7 @@ public final class ReaderViews {
     for (Map.Entry<Integer, View> each : before.entrySet()) {
       View old = each.getValue();
       Optional<View> next = Optional.ofNullable(after.get(each.getKey()));
-      if (next.isPresent() && isExtendedBy(old, next.get(), broken)) {
+      if (next.isPresent() && isExtendedBy(old, next.get(), broken) && !hasRetiredType(session, old)) {
         rename(old, next.get(), aside, inPlace);
         continue;
       }
@@ -578,6 +578,15 @@ public final class ReaderViews {
         .formatted(
             Sql.literal(view.schema() + "." + view.name()),
             relations.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  /** A type that has left the catalog and come back since the view was made looks unchanged. */
+  private static boolean hasRetiredType(Session session, View view) throws SQLException {
+    return view.columns().stream().anyMatch(column -> !TypeOid.isBuiltIn(column.typeOid()))
+        && session.queryBoolean(
+            "SELECT true FROM pg_attribute JOIN pg_type y ON y.oid = atttypid"
+                + " WHERE attrelid = to_regclass(?) AND typnamespace::regnamespace::text ^@ 'tidemark_retired_'",
+            view.qualified());
   }
 
   private static boolean isExtendedBy(View old, View next, Set<Integer> brokenTypes) {
