@@ -86,7 +86,7 @@ class PartitionsTest {
   private static void getTheSourcesIndexesAndDeclaredOnes(Replication replication) {
     Database replica = replication.replica();
     String indexes =
-        "SELECT count(*) FILTER (WHERE indexdef ~ 'trgm'), count(*) FILTER (WHERE indexdef ~ 'amount')"
+        "SELECT count(*) FILTER (WHERE indexdef ~ 'trgm'), count(*) FILTER (WHERE indexdef LIKE '%(amount)')"
             + " FROM pg_indexes WHERE tablename ^@ 'current_'";
     replica.execute("SELECT tidemark.create_index('postings', 'btree (amount)')");
     replication.awaitRows(replica, indexes, "5|4");

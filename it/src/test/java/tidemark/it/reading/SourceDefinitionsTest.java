@@ -1,5 +1,7 @@
 package tidemark.it.reading;
 
+import static tidemark.it.fixture.Replication.refusal;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -69,6 +71,7 @@ class SourceDefinitionsTest {
       GRANT SELECT ON rates, loans, notes, sizes, "Above", own_exposure, my_notes TO sd_clerks;
       GRANT SELECT (login, branch) ON staff TO sd_clerks; GRANT SELECT (id) ON staff TO sd_north;
       GRANT SELECT ON exposure, pins TO sd_north, sd_other;
+      CREATE VIEW roughly AS SELECT round(sum, -3) FROM exposure; GRANT SELECT ON roughly TO sd_south;
       REVOKE EXECUTE ON FUNCTION total FROM PUBLIC; GRANT EXECUTE ON FUNCTION total TO sd_south
       """;
 
@@ -87,6 +90,7 @@ class SourceDefinitionsTest {
           "TABLE sizes",
           "TABLE \"Above\"",
           "TABLE exposure",
+          "TABLE roughly",
           "TABLE own_exposure",
           "TABLE my_notes",
           "TABLE pins",
@@ -128,6 +132,7 @@ class SourceDefinitionsTest {
       assertThat(answers(replica)).containsExactlyElementsOf(answers(source));
       assertThat(replica.value("SELECT bank.is_super()")).isEqualTo("f");
       namesWhatCannotBeCarried(replication);
+      letsNoGrantOfTheReplicasPastAPolicy(replica);
 
       replica.execute(
           "CREATE VIEW dashboard AS SELECT sum(id) FROM bank.sizes; GRANT SELECT ON bank.sizes TO pg_monitor");
@@ -150,20 +155,39 @@ class SourceDefinitionsTest {
       if (running.site().isPresent()) {
         return; // What was made on the head stays there.
       }
-      assertThat(replica.value("SELECT has_table_privilege('pg_monitor', 'bank.sizes', 'SELECT')"))
-          .isEqualTo("t");
+      assertThat(replica.value("SELECT has_table_privilege('pg_monitor', 'bank.copied', 'SELECT'), has_table_privilege('pg_monitor', 'bank.sizes', 'SELECT')"))
+          .isEqualTo("t|f");
       assertThat(replica.value("TABLE dashboard")).isEqualTo("3");
     }
   }
 
   private static void namesWhatCannotBeCarried(Replication replication) {
+    replication.replica().execute("CREATE FUNCTION bank.is_open(int) RETURNS bool RETURN true");
+    migrate(
+        replication,
+        """
+        CREATE FUNCTION is_open(int) RETURNS bool RETURN false; CREATE TABLE vault (id int);
+        ALTER TABLE vault ENABLE ROW LEVEL SECURITY; CREATE POLICY shut ON vault USING (is_open(id));
+        GRANT SELECT ON vault TO sd_north
+        """);
+    assertThat(refusal(replication.replica(), "SET ROLE sd_north; TABLE bank.vault")).isEqualTo("42501");
     assertThat(replication.replica().rows("SELECT name FROM tidemark.not_carried"))
-        .containsExactly("bank.places");
+        .containsExactlyInAnyOrder("bank.places", "bank.vault", "bank.is_open(integer)");
     eventually(
         () ->
             assertThat(replication.cluster().status().path("warnings").toString())
                 .contains("view bank.places"));
     assertThat(finish(replication.cluster().command("check"), 0)).contains("view bank.places");
+  }
+
+  private static void letsNoGrantOfTheReplicasPastAPolicy(Database replica) {
+    for (String role : List.of("sd_south", "pg_monitor", "pg_read_all_data")) {
+      String recipe =
+          "BEGIN; GRANT USAGE ON SCHEMA bank TO %1$s; GRANT SELECT ON ALL TABLES IN SCHEMA bank TO %1$s; SET ROLE %1$s; TABLE bank."
+              .formatted(role);
+      assertThat(refusal(replica, recipe + "sizes")).isEmpty();
+      assertThat(refusal(replica, recipe + "exposure")).as(role).isEqualTo("42501");
+    }
   }
 
   private static void replacesAViewBesideItsReader(Replication replication) throws SQLException {
@@ -190,7 +214,7 @@ class SourceDefinitionsTest {
   private static void takesOverOnlyATrueCopy(Replication replication) {
     String views =
         "CREATE OR REPLACE VIEW bank.copied AS SELECT %d; CREATE OR REPLACE VIEW bank.own AS SELECT %d";
-    replication.replica().execute(views.formatted(1, 0));
+    replication.replica().execute(views.formatted(1, 0), "GRANT SELECT ON bank.copied TO pg_monitor");
     migrate(replication, views.formatted(1, 1));
     migrate(replication, views.formatted(2, 2));
     String both = "SELECT (TABLE bank.copied), (TABLE bank.own)";

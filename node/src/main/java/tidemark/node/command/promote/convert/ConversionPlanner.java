@@ -106,7 +106,9 @@ public final class ConversionPlanner {
     standIns.addSteps();
     List.of(Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER).forEach(this::add);
     for (Statement own : new CarriedObjects(session).handOver(promotedTables.all(Name.class))) {
-      relate(steps.add(ConversionPhase.CONVERT, own.subject(), own.sql()), own);
+      if (own.stage() != Stage.GRANT || queries.from(own.owner()).stream().noneMatch(promotedTables::isLimited)) {
+        relate(steps.add(ConversionPhase.CONVERT, own.subject(), own.sql()), own);
+      }
     }
     for (List<Relation> family : openLast) {
       ConversionStep step = tables.open(family, ConversionPhase.UNIQUE_INDEXES);

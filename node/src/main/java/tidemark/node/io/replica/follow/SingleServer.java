@@ -39,8 +39,13 @@ public final class SingleServer implements FollowingServer {
    * Comes before readers are let in, who then find all objects of a server that has been filled.
    */
   public void followFilling() throws SQLException {
-    String filling = publisher.text("SELECT concat(id, ' ', attempt) FROM tidemark_data.setup");
-    if (!filling.equals(DefinitionFollower.markOf(publisher))) {
+    String database = publisher.text("SELECT tidemark.incarnation()");
+    String filling = database + publisher.text("SELECT concat(id, ' ', attempt) FROM tidemark_data.setup");
+    String followed = DefinitionFollower.markOf(publisher);
+    if (!filling.equals(followed)) {
+      if (!followed.isEmpty() && !followed.startsWith(database)) {
+        publisher.call("SELECT tidemark_data.distrust_restored()");
+      }
       follower.publish(publisher, Optional::empty);
       DefinitionFollower.mark(publisher, filling);
     }

@@ -11,7 +11,8 @@ BEGIN
     UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, source_roles, replaced_views}'::text[])
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, lsn, floor, is_long_transaction, refuse_newer_plan, readable, not_quarantined, refuse_feeding, holds_here,
-        incarnation, is_exempt, standing, standing_planning, require_standing, refuse_replaced_views, create_index, drop_index}'::text[])
+        incarnation, is_exempt, standing, standing_planning, require_standing, roles_of, may_read_through,
+        refuse_replaced_views, create_index, drop_index}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

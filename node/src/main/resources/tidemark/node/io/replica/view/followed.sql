@@ -75,6 +75,28 @@ BEGIN
   WHERE dependent <> id;
 END $$;
 
+-- The other way round.
+CREATE FUNCTION tidemark_data.used_by(kind text, id oid) RETURNS TABLE (refclassid oid, refobjid oid) LANGUAGE plpgsql ROWS 5 AS $$
+#variable_conflict use_column
+BEGIN
+  RETURN QUERY SELECT used.*
+  FROM (
+      SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = id AND kind = 'VIEW'
+      UNION ALL SELECT 'pg_proc'::regclass, id WHERE kind IN ('ROUTINE', 'FILTER')
+      UNION ALL SELECT 'pg_type'::regclass, id WHERE kind = 'TYPE'
+      UNION ALL SELECT 'pg_class'::regclass, typrelid FROM pg_type WHERE oid = id AND kind = 'TYPE') own(catalog, part),
+    LATERAL (SELECT DISTINCT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = part AND deptype = 'n') used;
+END $$;
+
+-- A table's view may be ahead of the LSN, and have other names by now. It refuses readers until that is published, and
+-- what uses it is then made again. This gives the first such LSN, if any.
+CREATE FUNCTION tidemark_data.awaited_by(word text, id oid, lsn int8) RETURNS int8 LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (
+    SELECT min((SELECT min(since) FROM tidemark_data.followed WHERE relation = refobjid AND since > lsn))
+    FROM tidemark_data.used_by(word, id));
+END $$;
+
 -- The role that owns a source role's views and routines here. That is its namesake, unless it is missing or would give
 -- the code more rights than it has on the source. A superuser's stand-in can read everything, and change nothing.
 CREATE FUNCTION tidemark_data.owner_for(source_role name) RETURNS name LANGUAGE plpgsql AS $$
@@ -115,7 +137,7 @@ BEGIN
   WHERE privilege_type IN ('SELECT', 'EXECUTE') AND grantee IS DISTINCT FROM owner;
 END $$;
 
--- Revokes from each role that has lost one of the old grants, and makes all the new ones.
+-- Revokes the old grants that are not among the new ones, and makes all of those.
 CREATE FUNCTION tidemark_data.change_grants(kind text, id oid, old jsonb, new jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   target record;
@@ -132,8 +154,12 @@ BEGIN
   ) found;
   SELECT string_agg(statement, ';' ORDER BY step) INTO script
   FROM (
-    SELECT 1, role, format('REVOKE %s ON %s FROM %I CASCADE', target.privilege, target.name, role)
-    FROM jsonb_array_elements(old) lost, CAST(lost ->> 'role' AS name) role WHERE NOT new @> jsonb_build_array(lost)
+    SELECT 1, role, format('REVOKE %s%s ON %s FROM %I CASCADE', target.privilege, columns, target.name, role)
+    FROM jsonb_array_elements(old) lost, CAST(lost ->> 'role' AS name) role,
+      LATERAL ( -- A column may have another name by now.
+        SELECT CASE lost ->> 'column' WHEN '' THEN '' ELSE ' (' || string_agg(quote_ident(attname), ', ') || ')' END
+        FROM pg_attribute WHERE attrelid = id AND attacl IS NOT NULL) part(columns)
+    WHERE NOT new @> jsonb_build_array(lost) AND columns IS NOT NULL
     UNION ALL
     SELECT 2, role, format('GRANT %s%s ON %s TO %I', target.privilege, ' (' || quote_ident(nullif("column", '')) || ')', target.name, role)
     FROM jsonb_to_recordset(new) given(role name, "column" name)
@@ -183,22 +209,18 @@ DECLARE
   stranger text;
 BEGIN
   SELECT pg_describe_object(refclassid, refobjid, 0) INTO stranger
-  FROM (
-      SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = id AND kind = 'VIEW'
-      UNION ALL SELECT 'pg_proc'::regclass, id WHERE kind = 'ROUTINE'
-      UNION ALL SELECT 'pg_type'::regclass, id WHERE kind = 'TYPE'
-      UNION ALL SELECT 'pg_class'::regclass, typrelid FROM pg_type WHERE oid = id AND kind = 'TYPE') own(catalog, part),
-    LATERAL (SELECT DISTINCT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = part AND deptype = 'n') used
+  FROM tidemark_data.used_by(kind, id) used
   WHERE refobjid >= 16384 AND refobjid <> id
     AND (SELECT true FROM pg_depend d WHERE classid = used.refclassid AND objid = used.refobjid AND deptype IN ('e', 'i')
            AND (deptype = 'e' OR classid = 'pg_proc'::regclass) LIMIT 1) IS NULL
+    AND ((pg_identify_object(refclassid, refobjid, 0)).schema IN ('pg_catalog', 'tidemark', 'tidemark_data')) IS NOT TRUE
     AND CASE refclassid
       WHEN 'pg_class'::regclass THEN
         (SELECT true FROM tidemark_data.followed WHERE relation = refobjid
          UNION ALL SELECT true FROM tidemark_data.owners_view WHERE view = refobjid
          UNION ALL SELECT true FROM pg_class WHERE oid = refobjid AND relkind = 'c' LIMIT 1)
       WHEN 'pg_proc'::regclass THEN (
-        SELECT require_sources_objects.kind <> 'VIEW' OR NOT EXISTS (
+        SELECT require_sources_objects.kind = 'ROUTINE' OR NOT EXISTS (
           SELECT FROM tidemark_data.followed overload
           WHERE overload.kind = 'ROUTINE' AND overload.wanted ->> 'name' = f.wanted ->> 'name' AND overload.routine IS NULL)
         FROM tidemark_data.followed f WHERE routine = refobjid LIMIT 1)
@@ -473,9 +495,7 @@ BEGIN
   END IF;
   grants := tidemark_data.grants_for(f.wanted);
   PERFORM tidemark_data.change_grants(f.kind, id, f.granted, grants || f.own_grants) WHERE f.kind <> 'TYPE';
-  -- A table's view may be ahead of this LSN, and have other names by now. It refuses readers until that is published.
-  SELECT min(since) INTO f.due_at FROM tidemark_data.followed ahead
-  WHERE due_at IS NOT NULL AND since > lsn AND id IN (SELECT tidemark_data.users_of('VIEW', ahead.relation));
+  f.due_at := tidemark_data.awaited_by(f.kind, id, lsn);
   UPDATE tidemark_data.followed
   SET made = digest, made_name = wanted ->> 'name', granted = grants, own_grants = '[]', problem = NULL,
     due_at = f.due_at, rebinds = f.due_at IS NOT NULL,
@@ -570,6 +590,14 @@ BEGIN
     OR kind IN ('VIEW', 'ROUTINE') AND (wanted ->> 'owner', substr(made, 33)) NOT IN (SELECT * FROM owner WHERE role IS NOT NULL));
 END $$;
 
+-- A restore may have left out owners and privileges. A routine then belongs to a superuser, and is open to all.
+CREATE FUNCTION tidemark_data.distrust_restored() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tidemark_data.followed
+  SET made = NULL, due_at = 0,
+    granted = CASE kind WHEN 'ROUTINE' THEN granted || jsonb_build_object('role', 'public', 'column', '') ELSE granted END;
+END $$;
+
 -- Finds what schema changes have left on a former view or a retired type, and frees the names of what has been renamed.
 CREATE FUNCTION tidemark_data.begin_following() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -608,6 +636,7 @@ DECLARE
   is_ahead bool;
   given_up int4[] := ARRAY[]::int4[];
 BEGIN
+  PERFORM tidemark_data.release_names(lsn) WHERE tidemark_data.holds_names();
   PERFORM tidemark_data.begin_following();
   LOOP
     made_names := NULL;
@@ -633,7 +662,11 @@ BEGIN
           PERFORM tidemark_data.follow_definition(f, lsn);
         END IF;
         most := most - (f.kind IN ('VIEW', 'TYPE', 'ROUTINE') OR f.limits IS NOT NULL)::int;
-        made_names := made_names || (f.wanted ->> 'name');
+        IF (SELECT problem IS NOT NULL FROM tidemark_data.followed WHERE (object, kind) = (f.object, f.kind)) THEN
+          given_up := given_up || f.object;
+        ELSE
+          made_names := made_names || (f.wanted ->> 'name');
+        END IF;
       EXCEPTION
         WHEN lock_not_available OR deadlock_detected OR disk_full THEN
           RAISE;

@@ -2,9 +2,17 @@
 -- "filter": an SQL function that the planner inlines. So a policy runs with the reader's rights and can use an index,
 -- and replacing it takes no lock. With row security the view is a security barrier.
 
+-- The roles whose grants and policies apply to a reader. One that the source has too goes by its memberships there, and
+-- any other by those here.
+CREATE FUNCTION tidemark.roles_of(reader name) RETURNS text[] LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN 'public'::text || coalesce(
+    (SELECT member_of FROM tidemark.source_roles WHERE reader IN (name, stand_in)),
+    ARRAY(SELECT rolname FROM pg_roles WHERE pg_has_role(reader, oid, 'USAGE')))::text[];
+END $$;
+
 -- What the source shows a role of a table: whether all rows, whether all columns, and whether the role is in each of the
--- rule's "sets". It raises an error if that is nothing, or is not known. A role that the source has too goes by its
--- memberships there, and any other by those here.
+-- rule's "sets". It raises an error if that is nothing, or is not known.
 CREATE FUNCTION tidemark.standing(rule jsonb, reader name) RETURNS bool[] LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 DECLARE
   known tidemark.source_roles;
@@ -25,9 +33,8 @@ BEGIN
     RAISE 'table % has been changed or truncated since this snapshot', rule ->> 'table' USING ERRCODE = '40001',
       HINT = 'Try again, in a new transaction.';
   END IF;
-  SELECT * INTO known FROM tidemark.source_roles WHERE name = reader AND NOT reader ^@ 'tidemark_as_' OR stand_in = reader;
-  roles := coalesce(known.member_of, ARRAY(SELECT rolname FROM pg_roles WHERE pg_has_role(reader, oid, 'USAGE')))::text[]
-    || 'public'::text;
+  SELECT * INTO known FROM tidemark.source_roles WHERE reader IN (name, stand_in);
+  roles := tidemark.roles_of(reader);
   all_columns := (known.superuser OR rule -> 'readers' ?| roles OR 'pg_read_all_data' = ANY (roles)) IS TRUE;
   all_rows := (known.superuser OR known.bypasses_row_security OR rule -> 'unfiltered' ?| roles
     OR (SELECT rolbypassrls FROM pg_roles WHERE rolname = reader)) IS TRUE;
@@ -56,6 +63,33 @@ END $$;
 CREATE VIEW tidemark.filter_versions AS
 SELECT object AS relation, (limits -> 'version')::numeric AS version FROM tidemark_data.followed WHERE kind || '' = 'TABLE';
 
+CREATE VIEW tidemark.carried_views AS
+SELECT object, relation AS view, wanted -> 'grants' AS grants FROM tidemark_data.followed WHERE kind || '' = 'VIEW';
+
+-- A view lends its owner's rights only by the source's grants. Nothing says through which views above it the reader has
+-- come. So the source must have granted it one of them, and the replica nothing more on the way there.
+CREATE FUNCTION tidemark.may_read_through(source_view int4) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE
+  SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  roles text[] := tidemark.roles_of(current_user);
+BEGIN
+  RETURN (
+    WITH RECURSIVE granted AS NOT MATERIALIZED (
+      SELECT view, "column" FROM tidemark.carried_views, jsonb_to_recordset(grants) given(role text, "column" name) WHERE role = ANY (roles)
+    ), way(id) AS (
+      SELECT view::oid FROM tidemark.carried_views WHERE object = source_view
+      UNION
+      SELECT ev_class FROM way,
+        LATERAL (
+          SELECT (SELECT ev_class FROM pg_rewrite WHERE oid = objid) FROM pg_depend
+          WHERE (refclassid, refobjid, classid) = ('pg_class'::regclass, id, 'pg_rewrite'::regclass) OFFSET 0) above
+      WHERE (SELECT true FROM granted WHERE view = id AND "column" = '' LIMIT 1) IS NULL)
+    SELECT bool_or(cardinality(columns) > 0) AND bool_and(
+      '' = ANY (columns) OR NOT EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = id AND attname <> ALL (columns) AND has_column_privilege(id, attnum, 'SELECT')))
+    FROM way, LATERAL (SELECT ARRAY(SELECT "column" FROM granted WHERE view = id) OFFSET 0) own(columns)) IS TRUE;
+END $$;
+
 CREATE FUNCTION tidemark.require_standing(rule jsonb, planned bool[]) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF tidemark.standing(rule, coalesce(rule ->> 'viewer', current_user)) <> planned THEN
@@ -65,10 +99,16 @@ BEGIN
     AND NOT tidemark.is_exempt(rule -> 'limits', coalesce(rule ->> 'viewer', current_user)) THEN
     RAISE 'the grants or policies of table % have just been changed', rule ->> 'table'
       USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
+  ELSIF rule ? 'serves' AND NOT tidemark.is_exempt(rule -> 'limits', current_user)
+    AND NOT tidemark.may_read_through((rule -> 'serves')::int4) THEN
+    RAISE 'permission denied for table %', rule ->> 'table' USING ERRCODE = '42501',
+      DETAIL = 'It has row security or grants on columns on the source. So only the source''s grants count, also for its views.',
+      HINT = 'Grant the view on the source, and revoke what only the replica has granted on the others of that table.';
   END IF;
   RETURN true;
 END $$;
-GRANT EXECUTE ON FUNCTION tidemark.standing, tidemark.standing_planning, tidemark.require_standing TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.roles_of, tidemark.may_read_through, tidemark.standing,
+  tidemark.standing_planning, tidemark.require_standing TO PUBLIC;
 
 -- It can hold no row. PostgreSQL plans a statement again for each role if it names a table with row security.
 CREATE TABLE tidemark_data.plan_for_each_role (nothing int) PARTITION BY LIST (nothing);
@@ -239,10 +279,8 @@ BEGIN
     due_at = CASE
       WHEN failure IS NOT NULL AND NOT is_last_try THEN 0
       WHEN since > lsn THEN since
-      WHEN routine IS NOT NULL THEN (
-        SELECT min(ahead.since) FROM tidemark_data.followed ahead
-        WHERE ahead.due_at IS NOT NULL AND ahead.since > lsn
-          AND (failure IS NOT NULL OR f.routine IN (SELECT tidemark_data.users_of('VIEW', ahead.relation)))) END
+      WHEN failure IS NOT NULL THEN (SELECT min(ahead.due_at) FROM tidemark_data.followed ahead WHERE ahead.due_at > lsn)
+      WHEN routine IS NOT NULL THEN tidemark_data.awaited_by('FILTER', routine, lsn) END
   WHERE (object, kind) = (f.object, f.kind);
   RETURN failure IS NULL OR is_last_try;
 END $$;
@@ -294,17 +332,20 @@ BEGIN
   PERFORM tidemark_data.spend_owners_views(source_oid);
   FOR f IN
     SELECT limited.*
-    FROM (
-        SELECT DISTINCT refobjid FROM pg_depend
-        WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
-          AND objid = (SELECT oid FROM pg_rewrite WHERE ev_class = id AND rulename = '_RETURN')) used,
+    FROM tidemark_data.used_by('VIEW', id),
       LATERAL (SELECT * FROM tidemark_data.followed WHERE relation = refobjid AND limits IS NOT NULL OFFSET 0) limited
     WHERE NOT EXISTS (
       SELECT FROM pg_class, pg_options_to_table(reloptions)
       WHERE oid = id AND CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
   LOOP
+    IF strpos(pg_get_viewdef(f.relation), 'not_only(') > 0
+      AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = id AND ev_action::text ~ format(':relid %s ([^{}]* )?:inh false', f.relation::oid))
+    THEN
+      RAISE 'the replica cannot read ONLY %', f.relation; -- refuse_only() would not find the copy.
+    END IF;
     name := format('tidemark_data.owners_%s_view', replace(gen_random_uuid()::text, '-', ''));
     filter := name || '_filter';
+    f.limits := f.limits || jsonb_build_object('serves', source_oid);
     EXECUTE tidemark_data.filter_definition(filter, (SELECT prorettype FROM pg_proc WHERE oid = f.routine), f.limits, NULL, owner);
     PERFORM tidemark_data.set_filter(to_regproc(filter), f.limits, tidemark_data.in_agreement(f), owner);
     EXECUTE format(
