@@ -1,8 +1,7 @@
 package tidemark.it.reading;
 
-import static tidemark.it.fixture.Commands.finish;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.Connection;
@@ -50,7 +49,8 @@ class PartitionsTest {
                   "BEGIN; DELETE FROM tidemark.serving; " + TOTAL + " WHERE day > '2028-01-01'"))
           .isEqualTo("40001");
 
-      assertThat(refusal(replica, "SELECT tidemark.create_index('postings', 'btree (none_such)')")).isEqualTo("42703");
+      assertThat(refusal(replica, "SELECT tidemark.create_index('postings', 'btree (none_such)')"))
+          .isEqualTo("42703");
       replica.execute("GRANT SELECT ON postings TO pg_monitor");
       try (Connection first = replica.connect();
           Statement report = first.createStatement();

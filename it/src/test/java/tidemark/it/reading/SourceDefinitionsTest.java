@@ -1,10 +1,10 @@
 package tidemark.it.reading;
 
-import static tidemark.it.fixture.Replication.refusal;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.onceOpen;
+import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.reading.PartitionsTest.answer;
 
 import java.sql.Connection;
@@ -155,7 +155,9 @@ class SourceDefinitionsTest {
       if (running.site().isPresent()) {
         return; // What was made on the head stays there.
       }
-      assertThat(replica.value("SELECT has_table_privilege('pg_monitor', 'bank.copied', 'SELECT'), has_table_privilege('pg_monitor', 'bank.sizes', 'SELECT')"))
+      assertThat(
+              replica.value(
+                  "SELECT has_table_privilege('pg_monitor', 'bank.copied', 'SELECT'), has_table_privilege('pg_monitor', 'bank.sizes', 'SELECT')"))
           .isEqualTo("t|f");
       assertThat(replica.value("TABLE dashboard")).isEqualTo("3");
     }
@@ -170,7 +172,8 @@ class SourceDefinitionsTest {
         ALTER TABLE vault ENABLE ROW LEVEL SECURITY; CREATE POLICY shut ON vault USING (is_open(id));
         GRANT SELECT ON vault TO sd_north
         """);
-    assertThat(refusal(replication.replica(), "SET ROLE sd_north; TABLE bank.vault")).isEqualTo("42501");
+    assertThat(refusal(replication.replica(), "SET ROLE sd_north; TABLE bank.vault"))
+        .isEqualTo("42501");
     assertThat(replication.replica().rows("SELECT name FROM tidemark.not_carried"))
         .containsExactlyInAnyOrder("bank.places", "bank.vault", "bank.is_open(integer)");
     eventually(
@@ -214,7 +217,9 @@ class SourceDefinitionsTest {
   private static void takesOverOnlyATrueCopy(Replication replication) {
     String views =
         "CREATE OR REPLACE VIEW bank.copied AS SELECT %d; CREATE OR REPLACE VIEW bank.own AS SELECT %d";
-    replication.replica().execute(views.formatted(1, 0), "GRANT SELECT ON bank.copied TO pg_monitor");
+    replication
+        .replica()
+        .execute(views.formatted(1, 0), "GRANT SELECT ON bank.copied TO pg_monitor");
     migrate(replication, views.formatted(1, 1));
     migrate(replication, views.formatted(2, 2));
     String both = "SELECT (TABLE bank.copied), (TABLE bank.own)";
@@ -241,7 +246,7 @@ class SourceDefinitionsTest {
         statement.execute("SET ROLE " + role);
         for (String report : REPORTS) {
           String query = "SELECT array_agg(r::text ORDER BY r::text) FROM (" + report + ") r";
-          answers.add(role + ": " + report + ": " + answer(statement, query));
+          answers.add(role + ": " + report + ": " + onceOpen(() -> answer(statement, query)));
         }
       }
     }

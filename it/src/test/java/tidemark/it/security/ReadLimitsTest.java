@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.onceOpen;
 import static tidemark.it.fixture.Replication.refusal;
 
 import java.sql.Connection;
@@ -175,11 +176,13 @@ class ReadLimitsTest {
     eventually(() -> assertThat(as(CLERK, replica, "TABLE later")).isEmpty());
   }
 
-  /** No comparison of the catalogs is waited for. */
+  /** No comparison of the catalogs is waited for. One that overlaps may make the view again. */
   private static void limit(Replication replication, String ddl, String role, String table) {
     replication.source().execute(ddl);
     replication.catchUp();
-    assertThat(as(role, replication.replica(), "TABLE " + table)).as(ddl).isEqualTo(DENIED);
+    assertThat(onceOpen(() -> as(role, replication.replica(), "TABLE " + table)))
+        .as(ddl)
+        .isEqualTo(DENIED);
   }
 
   private static String as(String role, Database database, String query) {

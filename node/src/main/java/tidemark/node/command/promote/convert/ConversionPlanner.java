@@ -106,7 +106,8 @@ public final class ConversionPlanner {
     standIns.addSteps();
     List.of(Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER).forEach(this::add);
     for (Statement own : new CarriedObjects(session).handOver(promotedTables.all(Name.class))) {
-      if (own.stage() != Stage.GRANT || queries.from(own.owner()).stream().noneMatch(promotedTables::isLimited)) {
+      if (own.stage() != Stage.GRANT
+          || queries.from(own.owner()).stream().noneMatch(promotedTables::isLimited)) {
         relate(steps.add(ConversionPhase.CONVERT, own.subject(), own.sql()), own);
       }
     }

@@ -1,7 +1,5 @@
 package tidemark.node.io.replica.ddl;
 
-import tidemark.node.io.replica.layout.DeclaredIndexes;
-
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
@@ -13,6 +11,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.layout.DeclaredIndexes;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.layout.UsersIndexes;
 

@@ -40,7 +40,8 @@ public final class SingleServer implements FollowingServer {
    */
   public void followFilling() throws SQLException {
     String database = publisher.text("SELECT tidemark.incarnation()");
-    String filling = database + publisher.text("SELECT concat(id, ' ', attempt) FROM tidemark_data.setup");
+    String filling =
+        database + publisher.text("SELECT concat(id, ' ', attempt) FROM tidemark_data.setup");
     String followed = DefinitionFollower.markOf(publisher);
     if (!filling.equals(followed)) {
       if (!followed.isEmpty() && !followed.startsWith(database)) {

@@ -369,7 +369,9 @@ public final class ReaderViews {
     for (Map.Entry<Integer, View> each : before.entrySet()) {
       View old = each.getValue();
       Optional<View> next = Optional.ofNullable(after.get(each.getKey()));
-      if (next.isPresent() && isExtendedBy(old, next.get(), broken) && !hasRetiredType(session, old)) {
+      if (next.isPresent()
+          && isExtendedBy(old, next.get(), broken)
+          && !hasRetiredType(session, old)) {
         rename(old, next.get(), aside, inPlace);
         continue;
       }

@@ -217,19 +217,19 @@ DECLARE
   filter regprocedure;
 BEGIN
   IF limits IS NOT NULL THEN
-    tag := replace(gen_random_uuid()::text, '-', '');
+    tag := replace(gen_random_uuid()::text, '-', '') || '_' || source_oid::oid;
     EXECUTE format(
-      'CREATE TYPE tidemark_data.filtered_%s_row AS (%s)', tag,
+      'CREATE TYPE tidemark_data.filtered_%s AS (%s)', tag,
       (SELECT string_agg(
          format('%I %s%s', attname, format_type(atttypid, atttypmod), tidemark_data.collate_clause(attcollation)), ', ' ORDER BY attnum)
        FROM pg_attribute WHERE attrelid = view AND attnum > 0));
     EXECUTE tidemark_data.filter_definition(
-      format('tidemark_data.filter_%s_rows', tag), format('tidemark_data.filtered_%s_row', tag)::regtype,
+      format('tidemark_data.filter_%s', tag), format('tidemark_data.filtered_%s', tag)::regtype,
       limits || jsonb_build_object('pending', true), NULL, NULL);
-    filter := to_regproc(format('tidemark_data.filter_%s_rows', tag));
+    filter := to_regproc(format('tidemark_data.filter_%s', tag));
     EXECUTE format(
       'CREATE OR REPLACE VIEW %s WITH (security_barrier = %s) AS SELECT _tm_filtered.* '
-      'FROM (%s) _tm_row, %s(ROW(_tm_row.*)::tidemark_data.filtered_%s_row) _tm_filtered',
+      'FROM (%s) _tm_row, %s(ROW(_tm_row.*)::tidemark_data.filtered_%s) _tm_filtered',
       view, (limits -> 'limits' @> jsonb_build_array(jsonb_build_object('kind', 'ROW_SECURITY')))::text,
       rtrim(pg_get_viewdef(view), ';'), filter::regproc, tag);
   END IF;
