@@ -79,7 +79,7 @@ public record IndexLayout(TableLayout layout) {
         .collect(
             Collectors.joining(
                 ", ",
-                "SELECT tidemark_data.compress_only('" + layout.undo() + "', ARRAY[",
+                "SELECT tidemark_data.compress_only(to_regclass('" + layout.undo() + "'), ARRAY[",
                 "]::name[])"));
   }
 

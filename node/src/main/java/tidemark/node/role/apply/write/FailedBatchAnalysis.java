@@ -36,10 +36,9 @@ record FailedBatchAnalysis(RowWriter writer, SchemaChangeBarriers barriers, long
     for (Map.Entry<Integer, Lsn> each : batch.firstCommits().entrySet()) {
       Batch alone = batch.only(each.getKey());
       // The positions fail first for a worker that has been replaced, whose rows are out of date.
-      Optional<SQLException> rejection =
-          dryRun(
-              new BatchScript(writer, barriers).begin().advance(positions, epoch, LOCK_TIMEOUT),
-              alone);
+      BatchScript script = new BatchScript(writer, barriers).begin();
+      script.advance(positions, epoch, LOCK_TIMEOUT).flush();
+      Optional<SQLException> rejection = dryRun(script, alone);
       session().execute("ROLLBACK");
       if (rejection.isPresent()) {
         found = true;
