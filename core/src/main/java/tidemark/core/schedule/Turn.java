@@ -1,5 +1,6 @@
 package tidemark.core.schedule;
 
+import tidemark.core.log.Frame;
 import java.util.List;
 
 /**
@@ -12,4 +13,13 @@ import java.util.List;
  * @param batchBytes how much each channel may add to the batch
  */
 public record Turn<C>(
-    int connection, List<C> channels, boolean longLockWait, boolean tentative, long batchBytes) {}
+    int connection, List<C> channels, boolean longLockWait, boolean tentative, long batchBytes) {
+
+  /**
+   * Whether its channels may each keep one read of their queues for their next turn. A read can be
+   * a whole frame, so they may only if they are few.
+   */
+  public boolean mayReadAhead() {
+    return batchBytes >= Frame.MAX_BODY_BYTES / 2;
+  }
+}

@@ -282,16 +282,15 @@ final class ApplyConnection {
       if (received.frames() < end.tail().frames()
           && !channel.worker().isAmidBody()
           && (buffered < turn.batchBytes() / 2 || channel.worker().needsFrames())) {
-        List<Frame> fed = channel.frameCache.takeDurable(received.frames(), end);
-        reads.put(
-            channel,
-            fed.isEmpty()
-                ? channel.queue.read(received.frames(), end, turn.batchBytes())
-                : CompletableFuture.completedFuture(fed));
+        reads.put(channel, channel.read(end, turn.batchBytes()));
       }
     }
     for (Map.Entry<AssignedChannel, CompletableFuture<List<Frame>>> read : reads.entrySet()) {
-      read.getValue().get().forEach(read.getKey().worker()::receive);
+      AssignedChannel channel = read.getKey();
+      read.getValue().get().forEach(channel.worker()::receive);
+      if (turn.mayReadAhead()) {
+        channel.readAhead(channel.limitAndEnd().end(), turn.batchBytes());
+      }
     }
     return !reads.isEmpty();
   }

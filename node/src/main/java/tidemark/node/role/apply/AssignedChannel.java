@@ -1,5 +1,9 @@
 package tidemark.node.role.apply;
 
+import java.util.List;
+import tidemark.core.log.Frame;
+import tidemark.core.log.QueueEnd;
+import tidemark.core.log.QueueOffset;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -21,7 +25,10 @@ import tidemark.node.role.apply.write.ReplicaBackends;
 final class AssignedChannel extends ScheduledChannel<Future<?>> {
   private static final Future<?> NOTHING = CompletableFuture.completedFuture(true);
 
+  private record ReadAhead(long from, CompletableFuture<List<Frame>> frames) {}
+
   final QueueReader queue;
+  private Optional<ReadAhead> readAhead = Optional.empty();
   volatile Optional<ChannelProblem> problem = Optional.empty();
 
   /** The problem is only that a turn was slow. */
@@ -76,6 +83,30 @@ final class AssignedChannel extends ScheduledChannel<Future<?>> {
       }
       commit.get();
       oldestPipelinedCommitted();
+    }
+  }
+
+  /** The frames that its worker needs next: those that were pushed, or else from the queue. */
+  CompletableFuture<List<Frame>> read(QueueEnd end, long maxBytes) throws Exception {
+    long from = worker().received().frames();
+    Optional<ReadAhead> begun =
+        readAhead.filter(read -> read.from() == from && !read.frames().isCompletedExceptionally());
+    readAhead = Optional.empty();
+    if (begun.isPresent()) {
+      return begun.get().frames();
+    }
+    List<Frame> pushed = frameCache.takeDurable(from, end);
+    return pushed.isEmpty()
+        ? queue.read(from, end, maxBytes)
+        : CompletableFuture.completedFuture(pushed);
+  }
+
+  /** In a backlog, begins the next {@link #read}, to overlap the writing of the last one's frames. */
+  void readAhead(QueueEnd end, long maxBytes) throws Exception {
+    QueueOffset from = worker().received();
+    long bytes = end.tail().bytes() - from.bytes();
+    if (bytes > maxBytes && bytes / (end.tail().frames() - from.frames()) < maxBytes / 2) {
+      readAhead = Optional.of(new ReadAhead(from.frames(), queue.read(from.frames(), end, maxBytes)));
     }
   }
 
