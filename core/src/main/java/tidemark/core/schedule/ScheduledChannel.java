@@ -73,6 +73,12 @@ public class ScheduledChannel<H> {
   /** How many turns in a row have ended in {@link #awaitOthers}. */
   private int polls;
 
+  /**
+   * How many batches in a row had no room for it. A channel that waits for a moved row, perhaps
+   * from this one, can fill each with the same revocation.
+   */
+  private int crowdedOut;
+
   /** Its frames took too much room, and will again. */
   private boolean hasForgotten;
 
@@ -136,8 +142,9 @@ public class ScheduledChannel<H> {
     store(found);
   }
 
-  /** Updates the estimate of effort per byte of frames, from the batch that was just filled. */
-  public final void filled(ChannelProgress further, long effort) {
+  /** Its worker has just added this much effort to the batch. */
+  public final void filled(Batch batch, ChannelProgress further, long effort) {
+    crowdedOut = batch.isFull() && further.equals(progress()) ? crowdedOut + 1 : 0;
     long bytes = further.cursor().frame().bytes() - progress().cursor().frame().bytes();
     if (bytes > 0) {
       double latest =
@@ -320,6 +327,7 @@ public class ScheduledChannel<H> {
   /** After a failure, or with work that its frames do not measure. */
   final boolean needsOwnTurn() {
     return consecutiveFailures > 0
+        || crowdedOut > 2
         || writesEarlyNext()
         || (isClaimed() && (hasForgotten || worker().hasLargeBody() || hasStagedWork()));
   }

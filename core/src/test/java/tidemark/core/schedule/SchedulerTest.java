@@ -1,5 +1,6 @@
 package tidemark.core.schedule;
 
+import tidemark.core.apply.Batches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -92,6 +93,16 @@ class SchedulerTest {
     finish(first);
 
     assertThat(ids(dispatch().get(0))).containsExactly(1);
+  }
+
+  @Test
+  void aChannelThatFoundNoRoomInSeveralBatchesGetsItsOwnTurn() {
+    start(12, 3, id -> LITTLE);
+    for (int turn = 0; turn < 3; turn++) {
+      channels.get(4).filled(Batches.full(), channels.get(4).progress(), 0);
+    }
+
+    assertThat(dispatch()).map(SchedulerTest::ids).contains(List.of(4));
   }
 
   @Test

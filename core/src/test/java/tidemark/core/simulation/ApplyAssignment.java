@@ -567,7 +567,7 @@ final class ApplyAssignment extends Node {
       long effort = batch.effort();
       ChannelProgress next =
           own.worker().fill(batch, limit, new Staging(), cluster.scenario().batchBytes());
-      own.filled(next, batch.effort() - effort);
+      own.filled(batch, next, batch.effort() - effort);
       steps.add(new CopyServer.Step(own.id, rowOf(own), next));
     }
     Throttles.checkBatch(cluster, batch, sharing.size());

@@ -131,7 +131,7 @@ final class ApplyConnection {
     int steps = batch.stepCount();
     long effort = batch.effort();
     ChannelProgress progress = channel.worker().fill(batch, limit, session, maxBytes);
-    channel.filled(progress, batch.effort() - effort);
+    channel.filled(batch, progress, batch.effort() - effort);
     // Removing chunks that were wholly rolled back is work that the progress does not show.
     boolean hasMoved = !progress.equals(channel.progress()) || batch.stepCount() > steps;
     if (hasMoved) {
