@@ -18,6 +18,13 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
   /** A further turn repeats the statement of each table, which costs a few rows. */
   private static final long MIN_EFFORT_PER_TABLE = 24;
 
+  /**
+   * A larger batch has more rows in each statement. But each pause of the garbage collector copies
+   * all batches that are being written, and meanwhile no connection gets work.
+   */
+  private static final long MIN_BATCH_BYTES = 160 << 10;
+
+  private static final long BATCH_BYTES_PER_TABLE = 8 << 10;
   private static final int MAX_TURN_CHANNELS = 256;
 
   /** Roughly what it takes a connection to write a table for the first time. */
@@ -46,6 +53,11 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
   /** How long a little work had better wait for a running turn than go to another connection. */
   long patienceNanos() {
     return (long) (tablesPerTurn * PLANNING_NANOS);
+  }
+
+  /** How much a channel had best add to a batch in a backlog. */
+  long batchBytes() {
+    return Math.max(MIN_BATCH_BYTES, (long) (BATCH_BYTES_PER_TABLE * tablesPerTurn));
   }
 
   boolean isFarBehind() {

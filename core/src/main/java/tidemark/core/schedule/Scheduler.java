@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.function.IntUnaryOperator;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.gate.ApplyLimit;
+import tidemark.core.log.Frame;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
@@ -292,18 +293,26 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
           channel.inTurn = true;
           channel.lastTurn = turns;
         }
-        long bytes =
-            first.hasStagedWork() ? FrameItem.Chunk.FULL_BYTES : batchBytes(channels.size());
         return Optional.of(
             new Turn<>(
                 connection,
                 candidate.channels(),
                 first.waitsLongForLocks(),
                 candidate.tentative(),
-                bytes));
+                bytesOf(candidate),
+                channels.size() <= READ_AHEAD_BYTES / Frame.MAX_BODY_BYTES));
       }
     }
     return Optional.empty();
+  }
+
+  private long bytesOf(Candidate<C> candidate) {
+    C first = candidate.channels().get(0);
+    long most = batchBytes(channels.size());
+    if (first.hasStagedWork()) {
+      return FrameItem.Chunk.FULL_BYTES;
+    }
+    return first.needsOwnTurn() ? most : Math.min(most, candidate.group().batchBytes());
   }
 
   private boolean isReady(C channel, long nowNanos) {

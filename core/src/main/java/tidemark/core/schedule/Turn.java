@@ -1,6 +1,5 @@
 package tidemark.core.schedule;
 
-import tidemark.core.log.Frame;
 import java.util.List;
 
 /**
@@ -11,15 +10,13 @@ import java.util.List;
  * @param longLockWait its only channel has failed even alone, and may now wait long for a lock
  * @param tentative whether it is to write a {@link TentativeBatch}
  * @param batchBytes how much each channel may add to the batch
+ * @param mayReadAhead whether each channel may keep one read of its queue for its next turn. A read
+ *     can be a whole frame, so that takes few channels.
  */
 public record Turn<C>(
-    int connection, List<C> channels, boolean longLockWait, boolean tentative, long batchBytes) {
-
-  /**
-   * Whether its channels may each keep one read of their queues for their next turn. A read can be
-   * a whole frame, so they may only if they are few.
-   */
-  public boolean mayReadAhead() {
-    return batchBytes >= Frame.MAX_BODY_BYTES / 2;
-  }
-}
+    int connection,
+    List<C> channels,
+    boolean longLockWait,
+    boolean tentative,
+    long batchBytes,
+    boolean mayReadAhead) {}

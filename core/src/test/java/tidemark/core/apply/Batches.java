@@ -1,12 +1,12 @@
 package tidemark.core.apply;
 
 import java.util.Collections;
-import java.util.Optional;
-import tidemark.core.log.Tuple;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tidemark.core.Fixtures;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 
@@ -19,8 +19,15 @@ public final class Batches {
     Table table = Fixtures.table(1);
     Batch batch =
         new Batch(
-            Catalog.EMPTY, Map.of(1, table), Map.of(), BatchLimit.NONE.halved(BatchLimit.MAX_HALVINGS));
-    batch.revoke(table, Tuple.of(Collections.nCopies(table.columns().size(), Optional.of("1"))), List.of(), Lsn.ZERO);
+            Catalog.EMPTY,
+            Map.of(1, table),
+            Map.of(),
+            BatchLimit.NONE.halved(BatchLimit.MAX_HALVINGS));
+    batch.revoke(
+        table,
+        Tuple.of(Collections.nCopies(table.columns().size(), Optional.of("1"))),
+        List.of(),
+        Lsn.ZERO);
     batch.admits(1);
     return batch;
   }

@@ -1,6 +1,5 @@
 package tidemark.core.schedule;
 
-import tidemark.core.apply.Batches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.core.apply.Batches;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.Assignment;

@@ -1,9 +1,6 @@
 package tidemark.node.role.apply;
 
 import java.util.List;
-import tidemark.core.log.Frame;
-import tidemark.core.log.QueueEnd;
-import tidemark.core.log.QueueOffset;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,7 +10,10 @@ import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.MovedRowWait;
 import tidemark.core.apply.Worker;
 import tidemark.core.controller.ChannelProblem;
+import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
+import tidemark.core.log.QueueOffset;
 import tidemark.core.schedule.FrameCache;
 import tidemark.core.schedule.ScheduledChannel;
 import tidemark.node.io.queue.QueueReader;
@@ -101,12 +101,15 @@ final class AssignedChannel extends ScheduledChannel<Future<?>> {
         : CompletableFuture.completedFuture(pushed);
   }
 
-  /** In a backlog, begins the next {@link #read}, to overlap the writing of the last one's frames. */
+  /**
+   * In a backlog, begins the next {@link #read}, to overlap the writing of the last one's frames.
+   */
   void readAhead(QueueEnd end, long maxBytes) throws Exception {
     QueueOffset from = worker().received();
     long bytes = end.tail().bytes() - from.bytes();
     if (bytes > maxBytes && bytes / (end.tail().frames() - from.frames()) < maxBytes / 2) {
-      readAhead = Optional.of(new ReadAhead(from.frames(), queue.read(from.frames(), end, maxBytes)));
+      readAhead =
+          Optional.of(new ReadAhead(from.frames(), queue.read(from.frames(), end, maxBytes)));
     }
   }
 
