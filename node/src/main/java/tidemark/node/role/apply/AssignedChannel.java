@@ -107,7 +107,7 @@ final class AssignedChannel extends ScheduledChannel<Future<?>> {
   void readAhead(QueueEnd end, long maxBytes) throws Exception {
     QueueOffset from = worker().received();
     long bytes = end.tail().bytes() - from.bytes();
-    if (bytes > maxBytes && bytes / (end.tail().frames() - from.frames()) < maxBytes / 2) {
+    if (bytes > maxBytes && bytes < (end.tail().frames() - from.frames()) * (maxBytes / 2)) {
       readAhead =
           Optional.of(new ReadAhead(from.frames(), queue.read(from.frames(), end, maxBytes)));
     }
