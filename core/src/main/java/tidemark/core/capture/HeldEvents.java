@@ -49,6 +49,7 @@ public final class HeldEvents {
    * @param withoutDdlLocks transactions that held no lock of DDL after the WAL had reached {@code
    *     lsn}, and were not visible yet. They still had all their locks, so the catalogs have
    *     nothing to show of them.
+   * @param onlyIfExact it holds only while the events tell of every write to a catalog
    * @param stillHolds whether it holds for a later commit too, if the WAL since has written to no
    *     catalog and has taken the sequences of these OIDs to these values
    */
@@ -58,6 +59,7 @@ public final class HeldEvents {
       boolean isScan,
       Lsn settled,
       Set<Integer> withoutDdlLocks,
+      boolean onlyIfExact,
       Predicate<Map<Integer, Long>> stillHolds) {
     public static final Look NONE = upTo(Lsn.ZERO, xid -> false);
 
@@ -67,7 +69,7 @@ public final class HeldEvents {
         boolean isScan,
         Lsn settled,
         Set<Integer> withoutDdlLocks) {
-      this(lsn, isVisible, isScan, settled, withoutDdlLocks, sequences -> false);
+      this(lsn, isVisible, isScan, settled, withoutDdlLocks, false, sequences -> false);
     }
 
     /** One that holds for all events up to that LSN. */
@@ -88,8 +90,11 @@ public final class HeldEvents {
   private final ReportPositions positions = new ReportPositions();
   private final Set<Integer> withObstacle = new HashSet<>();
 
-  /** The open and held transactions that have changed a table. Tidemark's own change none. */
+  /** The open transactions that have changed a table. Tidemark's own change none. */
   private final Set<Integer> writers = new HashSet<>();
+
+  /** The held ones. After a handover they can come again, and seem to be rolled back. */
+  private final Set<Integer> heldWriters = new HashSet<>();
 
   /** The values of the sequences that have moved since the last look or commit. */
   private final Map<Integer, Long> movedSequences = new HashMap<>();
@@ -123,10 +128,15 @@ public final class HeldEvents {
       writers.remove(abort.context().xid());
       positions.abort(abort.context());
       reportedByOpen.remove(abort.context().xid());
-      withObstacle.remove(abort.context().xid());
+      if (!reportedByHeld.containsKey(abort.context().xid())) {
+        withObstacle.remove(abort.context().xid());
+      }
     } else if (event instanceof WalEvent.Commit commit) {
       received = received.max(commit.commit().lsn());
       commits++;
+      if (writers.remove(commit.xid())) {
+        heldWriters.add(commit.xid());
+      }
       commitsWithDdl += mayHaveDdl(commit) ? 1 : 0;
       Optional.ofNullable(reportedByOpen.remove(commit.xid()))
           .ifPresent(reported -> reportedByHeld.put(commit.xid(), reported));
@@ -164,7 +174,7 @@ public final class HeldEvents {
       commits--;
       lastTaken = lastTaken.max(commit.commit().lsn());
       commitsWithDdl -= mayHaveDdl(commit) ? 1 : 0;
-      writers.remove(commit.xid());
+      heldWriters.remove(commit.xid());
       reportedByHeld.remove(commit.xid());
       withObstacle.remove(commit.xid());
       movedSequences.clear();
@@ -220,6 +230,8 @@ public final class HeldEvents {
     int xid = commit.xid();
     if (!commit.altered().isEmpty() && !closedFor.covers(commit.commit().lsn())) {
       return false;
+    } else if (look.onlyIfExact() && !(showsAllDdl && commit.catalogWrites().isExact())) {
+      return false;
     }
     return (look.isVisible().test(xid) && (look.isScan() || !mayHaveDdl(commit)))
         || (look.withoutDdlLocks().contains(xid)
@@ -235,7 +247,7 @@ public final class HeldEvents {
     Lsn last = Lsn.ZERO;
     for (WalEvent event : events) {
       if (event instanceof WalEvent.Commit commit
-          && writers.contains(commit.xid())
+          && heldWriters.contains(commit.xid())
           && look.isVisible().test(commit.xid())) {
         last = commit.commit().lsn();
       }

@@ -442,6 +442,11 @@ public final class UnreportedDdl {
     return close(tables, added, Map.of());
   }
 
+  /** For WAL that shows each change of the catalogs itself, at its commit. */
+  public List<SchemaChange> closingDoubted() {
+    return close(doubted, List.of(), Map.of());
+  }
+
   private List<SchemaChange> close(
       Set<Integer> relations, List<RelationState> moved, Map<Integer, String> schemas) {
     List<Integer> open =

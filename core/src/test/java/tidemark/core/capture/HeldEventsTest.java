@@ -91,6 +91,7 @@ class HeldEventsTest {
               false,
               Lsn.ZERO,
               Set.of(),
+              false,
               moved -> moved.getOrDefault(7, 0L) <= 1000));
       List.of(
               new WalEvent.SequenceLogged(7, 1000),
@@ -103,6 +104,30 @@ class HeldEventsTest {
       }
       assertThat(events.lastCommitTaken()).as("%s", end).isEqualTo(new Lsn(300));
     }
+  }
+
+  @Test
+  void aLookThatReliesOnThePhysicalDecoderEndsWithIt() {
+    held.add(physical(200, CatalogWrites.SOME));
+    held.add(physical(300, CatalogWrites.BY_OTHERS_AT_MOST));
+    held.beginLook();
+    held.vouch(new Look(Lsn.MAX, xid -> true, true, Lsn.ZERO, Set.of(), true, moved -> false));
+    assertThat(held.take()).isPresent();
+    assertThat(held.take()).isEmpty();
+  }
+
+  @Test
+  void aHeldCommitThatAHandoverRepeatsStillCallsForOneThatWaits() {
+    HeldEvents roomy = new HeldEvents(Fixtures.TRUNCATES, 10_000, Lsn.ZERO);
+    List.of(
+            commit(2, 200),
+            change(3),
+            commit(3, 300),
+            change(3),
+            new WalEvent.Abort(new WalEvent.Context(3, 0)))
+        .forEach(roomy::add);
+    roomy.vouch(new Look(new Lsn(300), xid -> xid == 3, true, Lsn.ZERO, Set.of(2)));
+    assertThat(roomy.take()).contains(commit(2, 200));
   }
 
   private static WalEvent physical(int lsn, CatalogWrites writes) {

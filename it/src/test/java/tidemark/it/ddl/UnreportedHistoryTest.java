@@ -7,13 +7,18 @@ import static tidemark.it.fixture.Replication.eventually;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 
 /**
@@ -181,7 +186,8 @@ class UnreportedHistoryTest {
   void inALongBacklogWithNoSlotFree() throws SQLException {
     try (Postgres server =
             Postgres.start(Postgres.Version.V17, Map.of("max_replication_slots", "8"));
-        Replication replication = replicate(server.createDatabase("source"))) {
+        Replication replication =
+            replicate(server.createDatabase("source"), it -> it.set("decoding", "logical"))) {
       assertNeverWrong(
           replication,
           new History("SET LOCAL event_triggers = off; " + DOUBLE_FEES, "TABLE fees", "SELECT"),
@@ -208,15 +214,14 @@ class UnreportedHistoryTest {
         Replication.between(
             source,
             Servers.newDatabase(),
-            it -> it.set("queue.cap", "4MB").set("apply.evict-after", "1h"))) {
+            it ->
+                it.set("queue.cap", "4MB")
+                    .set("apply.evict-after", "1h")
+                    .set("decoding", "logical"))) {
       replication.assertSame();
       replication.run().kill();
       replication.replica().execute(BRAKE.formatted(replication.sourceLsn().bits()));
-      for (int i = 0; i < 40; i++) {
-        source.execute(
-            "INSERT INTO bystander SELECT %d + i, repeat('x', 50000) FROM generate_series(1, 20) i"
-                .formatted(i * 20));
-      }
+      insertMegabytes(source, 0, 40);
       source.execute("ALTER TABLE fees ADD note text");
       try (OpenTransaction unused =
           OpenTransaction.on(replication.replica(), "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
@@ -240,6 +245,53 @@ class UnreportedHistoryTest {
       }
       replication.assertSame();
       assertThat(lines(replication, "WAL for reports of DDL")).isOne();
+    }
+  }
+
+  /** Full queues hold capture while the source goes on. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ddlAheadOfCaptureIsSearchedForOnlyIfItIsUnreported(boolean isReported) throws SQLException {
+    try (Postgres server = Postgres.start(Postgres.Version.V17, Map.of());
+        Replication replication =
+            replicate(
+                server.createDatabase("source"),
+                it -> it.set("queue.cap", "4MB").set("decoding", "logical"))) {
+      Database source = replication.source();
+      replication.assertSameAfter("ALTER TABLE bystander ALTER body SET STORAGE EXTERNAL");
+      replication.run().kill();
+      replication.replica().execute(BRAKE.formatted(replication.sourceLsn().bits()));
+      insertMegabytes(source, 0, 20);
+      Lsn committed;
+      try (OpenTransaction unused =
+          OpenTransaction.on(replication.replica(), "BEGIN; SELECT pg_advisory_xact_lock(1)")) {
+        replication.run().restart();
+        eventually(() -> assertThat(lines(replication, "reached their cap")).isPositive());
+        insertMegabytes(source, 20, 40);
+        String isNoted =
+            "SELECT FROM pg_sequences WHERE sequencename = 'commit_limit' AND last_value >= "
+                + replication.sourceLsn().bits();
+        insertMegabytes(source, 40, 41);
+        eventually(() -> assertThat(source.rows(isNoted)).isNotEmpty());
+
+        source.execute(
+            "BEGIN; SET LOCAL event_triggers = %b; %s; COMMIT".formatted(isReported, DOUBLE_FEES));
+        committed = replication.sourceLsn();
+        insertMegabytes(source, 41, 61);
+      }
+      replication.catchUp();
+      replication.awaitOpen();
+      replication.assertSame();
+
+      List<Lsn> closures =
+          Pattern.compile("closing tables at (\\S+)")
+              .matcher(replication.run().log())
+              .results()
+              .map(it -> Lsn.parse(it.group(1)))
+              .toList();
+      assertThat(closures).hasSize(isReported ? 0 : 1).allMatch(committed::covers);
+      assertThat(lines(replication, "WAL for reports of DDL")).isEqualTo(isReported ? 0 : 1);
     }
   }
 
@@ -294,14 +346,27 @@ class UnreportedHistoryTest {
   }
 
   private static Replication replicate(Database source) {
+    return replicate(source, UnaryOperator.identity());
+  }
+
+  private static Replication replicate(
+      Database source, UnaryOperator<LocalCluster.Builder> settings) {
     source.execute(TABLES);
     Replication replication =
         Replication.between(
             source,
             Servers.newDatabase(Postgres.Version.V17),
-            it -> Replication.continuing(it.set("apply.evict-after", "1h")));
+            it -> Replication.continuing(settings.apply(it).set("apply.evict-after", "1h")));
     replication.assertSame();
     return replication;
+  }
+
+  private static void insertMegabytes(Database source, int from, int to) {
+    for (int i = from; i < to; i++) {
+      source.execute(
+          "INSERT INTO bystander SELECT %d + i, repeat('x', 50000) FROM generate_series(1, 20) i"
+              .formatted(i * 20));
+    }
   }
 
   private static long lines(Replication replication, String text) {

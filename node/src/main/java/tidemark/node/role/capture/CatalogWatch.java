@@ -62,6 +62,14 @@ final class CatalogWatch {
    */
   private static final long INVISIBLE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** See {@link #lookAhead}. The WAL of one such pause has to fit among the held events. */
+  private static final long AHEAD_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long BEHIND_BYTES = 4 << 20;
+
+  /** More than Tidemark's own notes add. */
+  private static final long LEAST_EXTENSION_BYTES = 256 << 10;
+
   /** A sequence's lock can end, or its mark become too high, with no trace in the WAL. */
   private static final long LASTING_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -114,6 +122,16 @@ final class CatalogWatch {
   private Lsn latestCommit = Lsn.ZERO;
   private Optional<WalEvent.Commit> awaited = Optional.empty();
   private long awaitedSinceNanos;
+  private long lookedNanos;
+
+  /** Where the last look ends, if {@link #lookAhead} may extend it; otherwise zero. */
+  private Lsn extensibleUpTo = Lsn.ZERO;
+
+  /**
+   * Whether the last look has found differences whose reports may lie far ahead, in WAL that the
+   * physical decoder reads. That tells of each commit what it has altered without a report.
+   */
+  private boolean leftToDecoder;
 
   /** No scan is tried again until the WAL has been received up to here. */
   private Lsn unscannable = Lsn.ZERO;
@@ -161,10 +179,14 @@ final class CatalogWatch {
         .ifPresent(it -> captureLoop.vouch(Look.upTo(it.end(), it.snapshot()::sees)));
     CommitNoter noter = new CommitNoter(probe.get().notes(), captureLoop);
     while (true) {
-      Need need = captureLoop.awaitLook(schedule, noter.nanosUntilDue());
+      boolean isBehind = extensibleUpTo.bits() - captureLoop.read().bits() > BEHIND_BYTES;
+      long timeout = Math.min(noter.nanosUntilDue(), isBehind ? AHEAD_NANOS : Long.MAX_VALUE);
+      Need need = captureLoop.awaitLook(schedule, timeout);
       try {
         if (need != Need.NOTHING) {
           look(probe.get(), need, noter);
+        } else if (isBehind && System.nanoTime() - lookedNanos >= AHEAD_NANOS) {
+          lookAhead(probe.get().look(), noter);
         }
         noter.catchUp();
       } catch (SQLException e) {
@@ -181,6 +203,8 @@ final class CatalogWatch {
   private void look(SchemaProbe probe, Need need, CommitNoter noter) throws Exception {
     SourceLook look = probe.look();
     long began = System.nanoTime();
+    lookedNanos = began;
+    extensibleUpTo = Lsn.ZERO;
     long heldNanos = heldFor(began);
     Lsn settled = need == Need.SETTLING ? look.settle(settledWal, began) : Lsn.ZERO;
     SequenceLook.Result sequences = look.take();
@@ -193,6 +217,7 @@ final class CatalogWatch {
         need == Need.SCAN || hasParentWithoutColumns ? look.scanVersions() : look.versions();
     long took = System.nanoTime() - began;
 
+    leftToDecoder = false;
     Lsn scannedBefore = scannedUpTo;
     Lsn marked = sequenceMarker.mark(sequences, (at, marks) -> addEarly(probe, at, marks));
     Lsn vouched = flushed.min(marked);
@@ -210,11 +235,10 @@ final class CatalogWatch {
     if (awaited.filter(held -> snapshot.sees(held.xid()) || plain.contains(held.xid())).isEmpty()) {
       captureLoop.vouch(new Look(vouched, xid -> false, false, settled, Set.of()));
     } else {
-      boolean lasts =
-          awaited.get().catalogWrites().isExact()
-              && vouched.equals(flushed)
-              && isJudged(catalog, versions)
-              && !look.hasUnloggedSequence();
+      boolean isExact = awaited.get().catalogWrites().isExact();
+      boolean isComplete = vouched.equals(flushed) && isJudged(catalog, versions);
+      boolean lasts = isExact && isComplete && !look.hasUnloggedSequence();
+      extensibleUpTo = isComplete && !isExact ? flushed : Lsn.ZERO;
       long until = System.nanoTime() + LASTING_NANOS;
       Predicate<Map<Integer, Long>> stillHolds =
           moved ->
@@ -224,7 +248,37 @@ final class CatalogWatch {
                   && isJudged(captureLoop.catalog(), versions)
                   && sequenceMarker.allows(moved);
       noter.passOn(
-          new Look(vouched, snapshot::sees, look.hasScanned(), settled, plain, stillHolds), lasts);
+          new Look(
+              vouched,
+              snapshot::sees,
+              look.hasScanned(),
+              Lsn.ZERO,
+              plain,
+              leftToDecoder,
+              stillHolds),
+          lasts);
+    }
+  }
+
+  /**
+   * While capture works off a backlog, extends the last look for as long as nothing changes. The
+   * next DDL is then judged when its report is at hand, which spares a search of the backlog.
+   */
+  private void lookAhead(SourceLook look, CommitNoter noter) throws SQLException {
+    lookedNanos = System.nanoTime();
+    SequenceLook.Result now = look.take();
+    noter.saw(now.flushed(), look.notedCommits());
+    if (now.flushed().bits() - extensibleUpTo.bits() < LEAST_EXTENSION_BYTES) {
+      return;
+    }
+    QuickVersions versions = hasParentWithoutColumns ? look.scanVersions() : look.versions();
+    if (judgedVersions.equals(Optional.of(versions)) && sequenceMarker.accepts(now)) {
+      extensibleUpTo = now.flushed();
+      noter.passOn(
+          new Look(extensibleUpTo, now.snapshot()::sees, look.hasScanned(), Lsn.ZERO, Set.of()),
+          false);
+    } else {
+      extensibleUpTo = Lsn.ZERO;
     }
   }
 
@@ -277,7 +331,9 @@ final class CatalogWatch {
     List<SchemaChange> changes =
         reported.isPresent()
             ? ddl.closing(reported.get())
-            : ddl.closingWhateverIsReported(probe.isIntact());
+            : leftToDecoder
+                ? ddl.closingDoubted()
+                : ddl.closingWhateverIsReported(probe.isIntact());
     boolean closed = close(probe, commit, changes);
     if (closed) {
       latest = new Baseline(versions.triggers().orElse(latest.triggers()), Optional.of(versions));
@@ -285,7 +341,7 @@ final class CatalogWatch {
       record.setTriggers(latest.triggers());
     }
     if (reported.isEmpty() || !closed) {
-      return Optional.of(captureLoop.received());
+      return leftToDecoder && closed ? Optional.empty() : Optional.of(captureLoop.received());
     }
     judgedVersions = Optional.of(versions);
     judgedCatalog = Optional.of(catalog);
@@ -377,7 +433,15 @@ final class CatalogWatch {
     if (ddl.needsMoreThan(reported())) {
       for (Lsn end = probe.flush(); !captureLoop.received().covers(end); Thread.sleep(1)) {
         if (captureLoop.holdsAllItCan() && !captureLoop.received().covers(end)) {
-          return ddl.needsMoreThan(reported()) ? scan(probe, end) : Optional.of(reported());
+          if (!ddl.needsMoreThan(reported())) {
+            break;
+          }
+          leftToDecoder =
+              awaited
+                      .filter(it -> it.catalogWrites().isExact() && it.altered().isEmpty())
+                      .isPresent()
+                  && probe.isIntact();
+          return leftToDecoder ? Optional.empty() : scan(probe, end);
         }
       }
     }

@@ -50,6 +50,17 @@ final class SequenceMarker {
     return true;
   }
 
+  /** For a look while commits go on, when no mark can be made. Returns whether it needs none. */
+  boolean accepts(SequenceLook.Result look) {
+    Lsn commit = captureLoop.earlyClosureCommit();
+    boolean isCalm =
+        leaps.judge(look.sequences(), look.flushed(), commit, marks, System.nanoTime()).isEmpty();
+    if (isCalm) {
+      leaps.accept();
+    }
+    return isCalm;
+  }
+
   /** Returns the LSN up to which the look may vouch. */
   Lsn mark(SequenceLook.Result look, EarlyCommit early) throws Exception {
     Lsn commit = captureLoop.earlyClosureCommit();
