@@ -532,7 +532,7 @@ public final class Worker {
       ordinal++;
       return true;
     }
-    early.clearWayFor(change, commit, batch);
+    
     Change whole = change;
     if (change.kind() == Change.Kind.TAKE_OVER) {
       Optional<Tuple> old =
@@ -548,7 +548,8 @@ public final class Worker {
       room -= old.get().sizeBytes();
       whole = change.takenOver(old.get());
     }
-    room -= batch.add(whole, timed);
+    early.clearWayFor(whole, commit, batch);
+room -= batch.add(whole, timed);
     ordinal++;
     // A row that moves to another channel must be saved as it is now, before the delete that
     // follows.
