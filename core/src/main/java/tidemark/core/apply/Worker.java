@@ -532,7 +532,7 @@ public final class Worker {
       ordinal++;
       return true;
     }
-    
+
     Change whole = change;
     if (change.kind() == Change.Kind.TAKE_OVER) {
       Optional<Tuple> old =
@@ -549,7 +549,7 @@ public final class Worker {
       whole = change.takenOver(old.get());
     }
     early.clearWayFor(whole, commit, batch);
-room -= batch.add(whole, timed);
+    room -= batch.add(whole, timed);
     ordinal++;
     // A row that moves to another channel must be saved as it is now, before the delete that
     // follows.

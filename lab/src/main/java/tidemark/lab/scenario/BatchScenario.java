@@ -1,6 +1,7 @@
 package tidemark.lab.scenario;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +12,7 @@ import tidemark.lab.checker.LagReport;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Batch;
 import tidemark.node.base.config.Quantity;
@@ -36,11 +38,28 @@ final class BatchScenario {
             "kill-replica",
             BatchScenario::nightly,
             run -> kill(run, r -> r.servers().replicaAsVictim())),
+        new Variant("spares", BatchScenario::withSpares, BatchScenario::spares),
+        new Variant("rollbacks", BatchScenario::rolledBack, BatchScenario::rollbacks),
         new Variant("leftovers", BatchScenario::threeAtOnce, BatchScenario::leftovers));
   }
 
   static ScenarioRequirements nightly(ScenarioRequirements needs) {
     return needs.batches(needs.scale.batch());
+  }
+
+  private static ScenarioRequirements withSpares(ScenarioRequirements needs) {
+    return nightly(needs)
+        .shape(
+            needs.scale.pick(
+                ClusterShape.STANDBY,
+                ClusterShape.parse("coordination+queue+gate,2xcapture,2xapply")))
+        .site(Site.Layout.of(1, 2));
+  }
+
+  private static ScenarioRequirements rolledBack(ScenarioRequirements needs) {
+    Scale scale = needs.scale;
+    long rows = scale.batch().rows();
+    return needs.batches(scale.batch(rows, rows / 4, scale.pick(5, 1), Batch.Outcome.ABORT));
   }
 
   private static ScenarioRequirements threeAtOnce(ScenarioRequirements needs) {
@@ -58,11 +77,13 @@ final class BatchScenario {
     double opened = run.scale().batch().at() - (double) run.scale().warmUp().toSeconds();
     awaitMidStream(run, () -> {});
     long staged = 0;
+    long early = 0;
     // A reading counts only if the batch is still open after it.
     for (long now = run.servers().stagedBytes();
         run.source().isBatchPending(0);
         now = run.servers().stagedBytes()) {
       staged = Math.max(staged, now);
+      early = Math.max(early, run.servers().changesWrittenEarly());
       Wait.sleep(Duration.ofMillis(200));
     }
     double committed = run.event("the batch commits");
@@ -78,14 +99,82 @@ final class BatchScenario {
         "the batch is visible after", run.event("the batch is visible") - committed, "s");
     findings.figure("lag is under 1 s again after", run.recover(committed), "s");
     findings.figure("the batch was open for", committed - opened, "s");
+    findings.figure("changes that were written before its commit", early, "");
     double whileOpen = run.worstP99Between(opened, committed - 0.5);
-    findings.millis("worst second's p99 while it is open", whileOpen, 250);
-    double worst =
-        run.lagBetween(committed - 1.5, run.now()).stream()
+    findings.millis("worst second's p99 while it is open", whileOpen, 150);
+    findings.seconds("worst lag after its commit", worstLagSince(run, committed - 1.5), 1);
+  }
+
+  private static double worstLagSince(ScenarioRun run, double since) {
+    return run.lagBetween(since, run.now()).stream()
             .mapToDouble(LagReport.Second::maxMs)
             .max()
-            .orElse(0);
-    findings.seconds("worst lag after its commit", worst / 1000, 10);
+            .orElse(0)
+        / 1000;
+  }
+
+  private static void awaitWrittenEarly(ScenarioRun run) {
+    run.await("rows to be written early", () -> run.servers().changesWrittenEarly() > 0);
+    run.event("the batch's first rows are written");
+    run.sheet()
+        .proof("rows were written early", run.source().isBatchPending(0), "while it was open");
+  }
+
+  private static void rollbacks(ScenarioRun run) {
+    double began = run.now();
+    keepingBatchesOpen(run, () -> awaitWrittenEarly(run));
+    run.await("the batch's end", () -> !run.source().isBatchPending(0));
+    double aborted = run.event("the batch has rolled back a savepoint, and now aborts");
+    run.awaitLsn(run.awaitBatchEnd(0));
+    run.await("its rows to be revoked", () -> !run.servers().hasTraceOfABatch());
+    run.sheet().seconds("no trace of it is left after", run.event("all is revoked") - aborted, 60);
+    run.sheet().seconds("worst lag until then", worstLagSince(run, began), 1);
+  }
+
+  private static void spares(ScenarioRun run) {
+    List<FaultTarget> killed = new ArrayList<>();
+    List<Function<ScenarioRun, FaultTarget>> choices =
+        List.of(
+            r -> forLong(r, capture(r)), r -> forLong(r, worker(r)), BatchScenario::copyThatIsRead);
+    keepingBatchesOpen(
+        run,
+        () -> {
+          awaitWrittenEarly(run);
+          for (Function<ScenarioRun, FaultTarget> choice : choices) {
+            FaultTarget target = choice.apply(run);
+            killInMidStream(run, target);
+            killed.add(target);
+            run.sheet()
+                .seconds(
+                    "without " + target.name() + ", following again after",
+                    run.recover(run.now()),
+                    5);
+          }
+        });
+    run.await("the batch's end", () -> !run.source().isBatchPending(0));
+    double committed = run.event("the batch commits");
+    run.awaitLsn(run.awaitBatchEnd(0));
+    run.sheet()
+        .seconds("the batch is visible after", run.event("the batch is visible") - committed, 1);
+    killed.forEach(target -> target.start().run());
+    CopyMachines copies = new CopyMachines(run, 0);
+    copies.machines().forEach(copies::awaitReady);
+    run.await("what the first capture sent to be revoked", () -> !run.servers().hasTraceOfABatch());
+  }
+
+  /** The same node, as one that may stay down while the scenario waits. */
+  private static FaultTarget forLong(ScenarioRun run, FaultTarget node) {
+    return Machine.of(run, run.servers().cluster().node(node.name())).victim();
+  }
+
+  private static FaultTarget copyThatIsRead(ScenarioRun run) {
+    CopyMachines copies = new CopyMachines(run, 0);
+    copies.machines().forEach(copies::awaitReady);
+    List<Machine> read = new ArrayList<>();
+    run.await(
+        "a copy to be read",
+        () -> read.addAll(copies.machines().stream().filter(copies::isAtWork).toList()));
+    return read.get(0).victim();
   }
 
   private static void awaitMidStream(ScenarioRun run, Runnable whileOpen) {
@@ -132,7 +221,7 @@ final class BatchScenario {
     run.event("kill -9 of " + target.name() + ", in mid-stream");
     run.sheet()
         .proof(
-            "the first kill fell in mid-stream",
+            "the first kill of " + target.name() + " fell in mid-stream",
             staged > 0 && run.source().isBatchPending(0),
             Quantity.showBytes(staged) + " were staged");
   }
@@ -192,7 +281,8 @@ final class BatchScenario {
     for (int batch = 0; batch < 3; batch++) {
       run.awaitLsn(run.awaitBatchEnd(batch));
     }
-    run.await("the stage to be emptied", () -> run.servers().stagedBytes() == 0);
+    run.await(
+        "the stage to be emptied, and all to be revoked", () -> !run.servers().hasTraceOfABatch());
     run.sheet().figure("lag is under 1 s again after", run.recover(ended), "s");
   }
 }

@@ -184,7 +184,27 @@ final class ScenarioServers implements AutoCloseable {
 
   /** The size of the chunks that the replica holds of transactions that it has not applied. */
   long stagedBytes() {
-    String sql = "SELECT coalesce(sum(octet_length(changes)), 0) FROM tidemark_data.stage";
+    return sumOverCopies("SELECT coalesce(sum(octet_length(changes)), 0) FROM tidemark_data.stage");
+  }
+
+  /** How many changes of open transactions the replica has written in place. */
+  long changesWrittenEarly() {
+    return sumOverCopies(
+        """
+   SELECT coalesce(sum(changes), 0) FROM (
+     SELECT max(changes) AS changes FROM tidemark_data.tag_range JOIN tidemark_data.slice ON tag BETWEEN first_tag AND last_tag
+     WHERE state = 'OPEN' GROUP BY channel, stream) streams
+   """);
+  }
+
+  /** Whether the replica has staged chunks, or rows that belong to no commit. */
+  boolean hasTraceOfABatch() {
+    return stagedBytes() > 0
+        || sumOverCopies("SELECT count(*) FROM tidemark_data.tag_range WHERE state <> 'COMMITTED'")
+            > 0;
+  }
+
+  private long sumOverCopies(String sql) {
     return site.copies().stream()
         .mapToLong(copy -> Long.parseLong(copy.database().value(sql)))
         .sum();
