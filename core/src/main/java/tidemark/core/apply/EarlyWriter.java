@@ -1,5 +1,6 @@
 package tidemark.core.apply;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,9 +8,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
@@ -32,6 +35,12 @@ final class EarlyWriter {
   /** Each rollback of written rows takes one more, and readers look through them. */
   private static final int MAX_LIVE_RANGES = 16;
 
+  private static final int CHUNKS_COMPARED_AT_ONCE = 16;
+  private static final int ORPHAN_SLICES_AT_ONCE = 32;
+
+  /** The time that a new capture gets to start, and to send an open transaction again. */
+  private static final Duration ORPHAN_GRACE = Duration.ofSeconds(30);
+
   private final int channel;
 
   /** The streams that may have chunks to write, in the order of their turns. */
@@ -39,6 +48,11 @@ final class EarlyWriter {
 
   /** The streams whose next chunk has to wait for the commit. */
   private final Set<Long> refused = new HashSet<>();
+
+  /** The streams that have turned out to have no orphan, and those that are being compared. */
+  private final Set<Long> strangers = new HashSet<>();
+
+  private final Map<Long, OrphanMatch> matches = new HashMap<>();
 
   /**
    * As last read. Since then a revocation or a schema change may have killed some, so they are read
@@ -50,6 +64,7 @@ final class EarlyWriter {
   private boolean isStale = true;
   private boolean hasRead;
   private boolean mayRevoke;
+  private OptionalLong orphansSinceNanos = OptionalLong.empty();
 
   /** The current batch may change the ranges, so they cannot be read until it has committed. */
   private boolean changesRanges;
@@ -67,14 +82,27 @@ final class EarlyWriter {
     if (isStale) {
       read(stored);
     }
+    mayRevoke |= areOrphansDue(stored);
+  }
+
+  private boolean areOrphansDue(StoredTags stored) {
+    return orphansSinceNanos.isPresent()
+        && stored.nowNanos() - orphansSinceNanos.getAsLong() >= ORPHAN_GRACE.toNanos();
   }
 
   private void read(StoredTags stored) {
     ranges = stored.ranges(channel);
     byTable = byTable(range -> true);
-    mayRevoke = ranges.stream().anyMatch(EarlyWriter::isDead);
+    if (ranges.stream().noneMatch(EarlyWriter::isOrphan)) {
+      orphansSinceNanos = OptionalLong.empty();
+    } else if (orphansSinceNanos.isEmpty()) {
+      orphansSinceNanos = OptionalLong.of(stored.nowNanos());
+    }
+    mayRevoke = ranges.stream().anyMatch(EarlyWriter::isDead) || areOrphansDue(stored);
     if (!hasRead) {
-      ranges.stream().filter(range -> !isDead(range)).forEach(range -> staged(range.stream()));
+      ranges.stream()
+          .filter(range -> !isDead(range) && !isOrphan(range))
+          .forEach(range -> staged(range.stream()));
     }
     hasRead = true;
     isStale = false;
@@ -136,19 +164,41 @@ final class EarlyWriter {
       }
     }
     mayRevoke |= cuts;
+    matches.remove(stream);
     boolean wasRefused = refused.remove(stream);
     if (savepoint == 0) {
-      waiting.remove(stream);
+      forget(stream);
     } else if (cuts || wasRefused) {
       waiting.add(stream);
     }
     return cuts;
   }
 
-  void rollBackAll(Batch batch) {
-    ranges.stream().map(TagRange::stream).distinct().forEach(stream -> rollBack(stream, 0, batch));
+  private void forget(long stream) {
+    waiting.remove(stream);
+    strangers.remove(stream);
+    refused.remove(stream);
+    matches.remove(stream);
+  }
+
+  /** For the end of a capture: its streams become orphans. */
+  void orphanAll(Batch batch) {
+    Set<Long> seen = new HashSet<>();
+    for (TagRange range : ranges) {
+      if (!isDead(range) && !isOrphan(range) && seen.add(range.stream())) {
+        record(new StoredTags.Transfer(channel, range.stream(), -range.first(), 0), batch);
+        mayRevoke = true;
+      }
+    }
+    strangers.clear();
+    matches.clear();
     waiting.clear();
     refused.clear();
+  }
+
+  /** Whether its ranges are no longer those that it has read. */
+  boolean isStale() {
+    return isStale;
   }
 
   /** Whether {@link #commit} has to wait for the next batch. */
@@ -164,8 +214,7 @@ final class EarlyWriter {
     if (!liveIn(stream).isEmpty()) {
       read(stored);
     }
-    waiting.remove(stream);
-    refused.remove(stream);
+    forget(stream);
     if (liveIn(stream).isEmpty()) {
       return Optional.empty();
     }
@@ -188,7 +237,8 @@ final class EarlyWriter {
     while (!waiting.isEmpty()) {
       long stream = waiting.iterator().next();
       waiting.remove(stream);
-      if (write(stream, batch, staged, maxBytes)) {
+      boolean hasMore = mayAdopt(stream) && adopt(stream, batch, staged, CHUNKS_COMPARED_AT_ONCE);
+      if (mayAdopt(stream) ? hasMore : write(stream, batch, staged, maxBytes)) {
         waiting.add(stream);
         return changesRanges;
       }
@@ -197,17 +247,19 @@ final class EarlyWriter {
         ranges.stream()
             .filter(range -> isDead(range) && range.tables().stream().noneMatch(batch::quarantines))
             .findFirst();
-    mayRevoke = dead.isPresent();
-    dead.ifPresent(range -> revoke(range, batch, staged.tags(), unpublished));
+    mayRevoke = dead.isPresent() || areOrphansDue(staged.tags());
+    if (dead.isPresent()) {
+      revoke(dead.get(), batch, staged.tags(), unpublished);
+    } else if (mayRevoke) {
+      shortenOrphan(batch);
+    }
     return changesRanges;
   }
 
   /** Returns whether the stream may have more to write. */
   private boolean write(long stream, Batch batch, StagedChanges staged, long maxBytes) {
-    List<TagRange> live = liveIn(stream);
-    Optional<TagRange> roomy =
-        live.stream().reduce((older, newer) -> newer).filter(last -> last.nextTag() <= last.last());
-    if (live.stream().anyMatch(range -> range.state() == TagRange.State.STOPPED)
+    Optional<TagRange> roomy = rangeWithRoom(stream);
+    if (isStopped(stream)
         || (roomy.isEmpty()
             && ranges.stream().filter(range -> !isDead(range)).count() >= MAX_LIVE_RANGES)) {
       refused.add(stream);
@@ -225,9 +277,7 @@ final class EarlyWriter {
       List<Change> more = chunk.get().changes();
       Set<Integer> together = new TreeSet<>(tables);
       more.forEach(change -> together.add(change.table()));
-      if (chunk.get().encoded().length > Frame.MAX_BODY_BYTES
-          || !more.stream().allMatch(change -> mayBeWritten(change, batch))
-          || !together.stream().map(batch::table).allMatch(staged.tags()::hidesTags)) {
+      if (!mayBeWritten(more, batch, staged)) {
         if (number == before.chunk()) {
           refused.add(stream);
         }
@@ -246,19 +296,129 @@ final class EarlyWriter {
     } else if (roomy.isEmpty()) {
       record(new StoredTags.Begin(channel, stream), batch);
     } else {
-      TagRange.Slice slice =
-          new TagRange.Slice(
-              roomy.get().nextTag(),
-              number,
-              changes.stream()
-                  .mapToInt(Change::savepoint)
-                  .reduce(before.newestSavepoint(), Math::max),
-              before.changes() + changes.size(),
-              before.digest() + ChannelProgress.digestOf(changes));
-      byte[] keys = writeRows(stream, changes, TagRange.asCommit(slice.tag()), batch);
-      record(new StoredTags.AddSlice(roomy.get(), slice, tables, keys), batch);
+      int savepoint =
+          changes.stream().mapToInt(Change::savepoint).reduce(before.newestSavepoint(), Math::max);
+      addSlice(roomy.get(), number, savepoint, changes, batch);
     }
     return true;
+  }
+
+  private void addSlice(
+      TagRange range, long chunk, int savepoint, List<Change> changes, Batch batch) {
+    TagRange.Slice slice = written(range.stream()).then(range.nextTag(), chunk, savepoint, changes);
+    byte[] keys = writeRows(range.stream(), changes, TagRange.asCommit(slice.tag()), batch);
+    record(new StoredTags.AddSlice(range, slice, tablesOf(changes), keys), batch);
+  }
+
+  private static Set<Integer> tablesOf(List<Change> changes) {
+    return changes.stream().map(Change::table).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Optional<TagRange> rangeWithRoom(long stream) {
+    return liveIn(stream).stream()
+        .reduce((older, newer) -> newer)
+        .filter(last -> last.nextTag() <= last.last());
+  }
+
+  private boolean isStopped(long stream) {
+    return liveIn(stream).stream().anyMatch(range -> range.state() == TagRange.State.STOPPED);
+  }
+
+  /** Whether an orphan may have written the beginning of this stream. */
+  boolean mayAdopt(long stream) {
+    return !strangers.contains(stream)
+        && liveIn(stream).isEmpty()
+        && ranges.stream().anyMatch(EarlyWriter::isOrphan);
+  }
+
+  /**
+   * For a stream that has committed, and as the channel's only share of the batch. Returns whether
+   * the part has to wait for the next batch.
+   */
+  boolean adoptAtCommit(long stream, Batch batch, StagedChanges staged) {
+    if (batch.hasSlice()) {
+      return true;
+    }
+    if (staged.tags().keepsCatalog(channel, batch.catalog())) {
+      read(staged.tags());
+      adopt(stream, batch, staged, Long.MAX_VALUE);
+    }
+    if (!changesRanges) {
+      strangers.add(stream);
+    }
+    return changesRanges;
+  }
+
+  /**
+   * Goes on comparing the stream with its orphan, and takes that over if they match. Returns false
+   * if it needs more chunks.
+   */
+  private boolean adopt(long stream, Batch batch, StagedChanges staged, long maxChunks) {
+    long opening =
+        TagRange.Slice.openingOf(
+            staged
+                .nextChunk(channel, stream, -1)
+                .map(StagedChanges.Staged::changes)
+                .orElse(List.of()));
+    Optional<Long> orphan =
+        ranges.stream()
+            .filter(EarlyWriter::isOrphan)
+            .map(TagRange::stream)
+            .filter(
+                each ->
+                    !isStopped(each)
+                        && written(each).changes() > 0
+                        && written(each).opening() == opening)
+            .findFirst();
+    if (orphan.isEmpty()) {
+      strangers.add(stream);
+      return true;
+    }
+    OrphanMatch match = matches.computeIfAbsent(stream, unused -> new OrphanMatch(channel, stream));
+    Optional<OrphanMatch.Seam> seam = match.advance(written(orphan.get()), staged, maxChunks);
+    if (seam.isEmpty() && !match.hasFailed()) {
+      return !match.needsChunks();
+    }
+    Optional<TagRange> roomy = rangeWithRoom(orphan.get());
+    if (seam.isEmpty()
+        || !mayBeWritten(seam.get().rest(), batch, staged)
+        || !batch.admitsAll(tablesOf(seam.get().rest()))) {
+      strangers.add(stream);
+    } else if (roomy.isEmpty()) {
+      record(new StoredTags.Begin(channel, orphan.get()), batch);
+    } else {
+      int savepoint = seam.get().newestSavepoint();
+      addSlice(roomy.get(), seam.get().chunk(), savepoint, seam.get().rest(), batch);
+      record(new StoredTags.Transfer(channel, orphan.get(), stream, savepoint), batch);
+    }
+    return true;
+  }
+
+  /**
+   * Nothing says whether an orphan's transaction will be sent again. So it is revoked after a
+   * while, and from its end, since what is left can still be adopted.
+   */
+  private void shortenOrphan(Batch batch) {
+    ranges.stream()
+        .filter(EarlyWriter::isOrphan)
+        .reduce((older, newer) -> newer)
+        .ifPresent(
+            last ->
+                record(
+                    new StoredTags.Shorten(
+                        last, Math.max(last.first(), last.nextTag() - ORPHAN_SLICES_AT_ONCE)),
+                    batch));
+  }
+
+  private static boolean isOrphan(TagRange range) {
+    return !isDead(range) && range.stream() < 0;
+  }
+
+  private static boolean mayBeWritten(List<Change> changes, Batch batch, StagedChanges staged) {
+    return changes.stream().mapToLong(change -> change.row().sizeBytes()).sum()
+            <= Frame.MAX_BODY_BYTES
+        && changes.stream().allMatch(change -> isRevocable(change, batch))
+        && tablesOf(changes).stream().map(batch::table).allMatch(staged.tags()::hidesTags);
   }
 
   /** Returns their keys. */
@@ -277,7 +437,7 @@ final class EarlyWriter {
   }
 
   /** No index would find a deleted row of a keyless table again. */
-  private static boolean mayBeWritten(Change change, Batch batch) {
+  private static boolean isRevocable(Change change, Batch batch) {
     Optional<Table> table = batch.tableOf(change);
     if (table.isEmpty()
         || change.row().largeBytes() > 0
@@ -298,9 +458,7 @@ final class EarlyWriter {
     long tag = range.newest().get().tag();
     List<Change> keys = Change.readAll(new ByteReader("the keys of a slice", stored.keys(tag)));
     keys.removeIf(key -> !range.tables().contains(key.table()));
-    Set<Integer> tables = new TreeSet<>();
-    keys.forEach(key -> tables.add(key.table()));
-    if (batch.effort() == 0 || batch.admitsAll(tables)) {
+    if (batch.effort() == 0 || batch.admitsAll(tablesOf(keys))) {
       // A later range of the stream may have replaced these versions, and died too.
       Map<Integer, List<TagRange>> dead = byTable(EarlyWriter::isDead);
       keys.forEach(key -> revokeAt(key, dead, unpublished, batch));

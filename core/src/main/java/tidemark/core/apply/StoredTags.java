@@ -30,6 +30,11 @@ public interface StoredTags {
         public boolean hidesTags(Table table) {
           return false;
         }
+
+        @Override
+        public long nowNanos() {
+          return 0;
+        }
       };
 
   /** The channel's ranges that are neither committed nor wholly revoked, the oldest first. */
@@ -43,6 +48,9 @@ public interface StoredTags {
 
   /** False if a view that an older release made still reads the table. */
   boolean hidesTags(Table table);
+
+  /** A monotonic clock. */
+  long nowNanos();
 
   /** A change to the record. */
   sealed interface Step extends StagedChanges.TagStep {}
@@ -63,6 +71,15 @@ public interface StoredTags {
    * later one. At savepoint 0 that is the whole range.
    */
   record Cut(TagRange range, int savepoint) implements Step {}
+
+  /** Makes a dead range of the tags from this one on. */
+  record Shorten(TagRange range, long tag) implements Step {}
+
+  /**
+   * Gives a stream's live ranges to another. All their slices then count as having changes of this
+   * savepoint, so that no rollback cuts between them.
+   */
+  record Transfer(int channel, long from, long to, int newestSavepoint) implements Step {}
 
   /** Gives the stream's live ranges their LSN, and removes its staged chunks up to this one. */
   record Commit(int channel, long stream, Lsn commit, long chunk) implements Step {}

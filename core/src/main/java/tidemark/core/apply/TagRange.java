@@ -1,7 +1,9 @@
 package tidemark.core.apply;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 
 /**
@@ -11,6 +13,7 @@ import tidemark.core.log.Lsn;
  * every LSN where it ends a version, and is negated where it begins one. So no comparison with an
  * LSN rules such a version out, and only the tag's range decides whether it is seen.
  *
+ * @param stream negative for an orphan; see {@link OrphanMatch}
  * @param tables those whose present storage may have rows with these tags
  * @param newest the last slice that is written and not revoked
  */
@@ -33,9 +36,34 @@ public record TagRange(
    *
    * @param chunk the number of the last chunk
    * @param digest see {@link ChannelProgress#digest}
+   * @param opening the {@linkplain OrphanMatch#hash hash} of the first change
+   * @param contents the same of all changes
    */
-  public record Slice(long tag, long chunk, int newestSavepoint, long changes, long digest) {
-    static final Slice NONE = new Slice(0, -1, 0, 0, 0);
+  public record Slice(
+      long tag,
+      long chunk,
+      int newestSavepoint,
+      long changes,
+      long digest,
+      long opening,
+      long contents) {
+    static final Slice NONE = new Slice(0, -1, 0, 0, 0, 0, 0);
+
+    /** The next slice, which has these changes. */
+    Slice then(long nextTag, long lastChunk, int savepoint, List<Change> more) {
+      return new Slice(
+          nextTag,
+          lastChunk,
+          savepoint,
+          changes + more.size(),
+          digest + ChannelProgress.digestOf(more),
+          changes > 0 ? opening : openingOf(more),
+          OrphanMatch.hash(contents, more));
+    }
+
+    static long openingOf(List<Change> changes) {
+      return OrphanMatch.hash(0, changes.subList(0, Math.min(1, changes.size())));
+    }
   }
 
   /** What stands for the commit LSN of the changes under this tag. */

@@ -47,6 +47,9 @@ public final class Worker {
   /** The last batch took all that was committed, so the next may be one for {@link #early}. */
   private boolean caughtUp;
 
+  /** The current batch has finished an item or a frame. */
+  private boolean hasStepped;
+
   // The progress so far. ChannelProgress and its Cursor say what each field means.
   private TimedLsn applied;
   private long ordinal;
@@ -203,12 +206,13 @@ public final class Worker {
     awaited = Optional.empty();
     room = maxBytes;
     currentLimit = applyLimit;
+    hasStepped = false;
     early.beginBatch(staged.tags());
     if (writesEarlyNext(applyLimit) && early.fill(batch, staged, maxBytes, unpublished())) {
       caughtUp = false;
     } else {
       while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
-        // Each step finishes one item or one frame.
+        hasStepped = true;
       }
       caughtUp = !hasQueuedWork(applyLimit);
     }
@@ -294,7 +298,10 @@ public final class Worker {
       }
       attempt = writer;
       changeStage(batch, new StagedChanges.Clear(channel));
-      early.rollBackAll(batch);
+      early.orphanAll(batch);
+      if (early.isStale()) {
+        return false; // The new attempt uses the same numbers for its streams.
+      }
     }
     Optional<FrameItem> next = pendingFrames.peek();
     if (next.isEmpty()) {
@@ -330,7 +337,10 @@ public final class Worker {
    * Counts what was written early as applied. Returns whether this batch may go on with the part.
    */
   private boolean commitEarlyRows(FrameItem.Part part, Batch batch, StagedChanges staged) {
-    if (early.isUncertainOf(part.stream())) {
+    boolean mayAdopt = ordinal == 0 && !isAmidChunks() && early.mayAdopt(part.stream());
+    if (early.isUncertainOf(part.stream())
+        || (mayAdopt
+            && (hasStepped || stageChanged || early.adoptAtCommit(part.stream(), batch, staged)))) {
       return false;
     }
     Optional<TagRange.Slice> written =

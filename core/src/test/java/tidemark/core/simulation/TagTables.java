@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,7 @@ final class TagTables implements StoredTags {
   private final Sabotage sabotage;
   private final Map<Long, Range> ranges;
   private final Map<Long, AddSlice> slices;
+  private long clockNanos;
 
   TagTables(World world, Disk disk, Rows rows, StageTables stage, Sabotage sabotage) {
     this.world = world;
@@ -93,6 +95,13 @@ final class TagTables implements StoredTags {
   @Override
   public boolean keepsCatalog(int channel, Catalog catalog) {
     return !stage.isAtBarrier(channel) && stage.catalogAt(Lsn.MAX).catalog().equals(catalog);
+  }
+
+  /** It leaps, since no batch would come to look at it once the workload has ended. */
+  @Override
+  public long nowNanos() {
+    clockNanos += Duration.ofMinutes(1).toNanos();
+    return clockNanos;
   }
 
   @Override
@@ -214,6 +223,11 @@ final class TagTables implements StoredTags {
       disk.put(slices, add.slice().tag(), add);
     } else if (step instanceof Cut cut) {
       cut(ranges.get(cut.range().first()), cut.savepoint());
+    } else if (step instanceof Shorten shorten) {
+      shorten(ranges.get(shorten.range().first()), shorten.tag());
+    } else if (step instanceof Transfer transfer) {
+      world.reachIf(transfer.from() < 0, Rare.ORPHAN_ADOPTED);
+      liveIn(transfer.channel(), transfer.from()).forEach(range -> transfer(range, transfer));
     } else if (step instanceof Commit commit) {
       List<Range> live = liveIn(commit.channel(), commit.stream());
       DurableOnce.require(!live.isEmpty(), commit, "finds no live range");
@@ -234,11 +248,41 @@ final class TagTables implements StoredTags {
             .findFirst();
     if (savepoint > 0 && sabotage == Sabotage.SAVEPOINTS_NOT_REVOKED) {
       return;
-    } else if (at.isPresent() && at.get() > range.first()) {
-      world.reach(Rare.RANGE_CUT_AT_A_SAVEPOINT);
-      put(range.with(range.first(), at.get() - 1, range.state()));
     }
-    put(range.with(at.orElse(range.first()), range.last(), TagRange.State.DEAD));
+    world.reachIf(at.orElse(0L) > range.first(), Rare.RANGE_CUT_AT_A_SAVEPOINT);
+    shorten(range, at.orElse(range.first()));
+  }
+
+  private void shorten(Range range, long tag) {
+    if (tag > range.first()) {
+      put(range.with(range.first(), tag - 1, range.state()));
+    }
+    put(range.with(tag, range.last(), TagRange.State.DEAD));
+  }
+
+  private void transfer(Range range, Transfer step) {
+    put(
+        new Range(
+            range.first(),
+            range.last(),
+            range.channel(),
+            step.to(),
+            range.state(),
+            range.tables(),
+            Lsn.MAX));
+    for (TagRange.Slice old : slicesOf(range)) {
+      AddSlice row = slices.get(old.tag());
+      TagRange.Slice slice =
+          new TagRange.Slice(
+              old.tag(),
+              old.chunk(),
+              step.newestSavepoint(),
+              old.changes(),
+              old.digest(),
+              old.opening(),
+              old.contents());
+      disk.put(slices, old.tag(), new AddSlice(row.range(), slice, row.tables(), row.keys()));
+    }
   }
 
   /** {@code TagCollector}. The versions that ended at or below the floor have been removed. */

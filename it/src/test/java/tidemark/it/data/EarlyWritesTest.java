@@ -123,7 +123,7 @@ class EarlyWritesTest {
 
   @SideBySide
   @Test
-  void aSavepointTakesBackItsOwnRowsAndANewCaptureAll() throws SQLException {
+  void aSavepointTakesBackItsOwnRowsAndANewCaptureNone() throws SQLException {
     play(
         Pairing.NEW_TO_OLD,
         rig -> {
@@ -139,12 +139,21 @@ class EarlyWritesTest {
             open.execute("UPDATE big SET v = v + 2 WHERE k % 3 = 0; COMMIT");
           }
           replication.assertSame();
-          try (OpenTransaction open = rig.begin("BEGIN; UPDATE big SET v = v + 1")) {
+          try (OpenTransaction open =
+              rig.begin(
+                  "BEGIN; INSERT INTO big VALUES (0, 'debit'); UPDATE big SET v = v + 1 WHERE k > 0")) {
+            String tag = "SELECT _tm_from FROM " + currentTable(replica, "big") + " WHERE k = 0";
+            eventually(() -> assertThat(replica.rows(tag)).isNotEmpty());
+            String row = tag + " AND _tm_from = " + replica.value(tag);
             replication
                 .source()
                 .execute("SELECT pg_terminate_backend(pid) FROM pg_stat_replication");
             replication.assertSameAfter("INSERT INTO other VALUES (1)");
-            open.execute("UPDATE big SET v = v * 2; COMMIT");
+            open.execute("UPDATE big SET v = v * 2 WHERE k > 20000; COMMIT");
+            replication.assertSame();
+            assertThat(replica.rows(row))
+                .as("a row that was written before the new capture")
+                .isNotEmpty();
           }
         });
   }

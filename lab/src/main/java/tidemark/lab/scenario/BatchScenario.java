@@ -99,7 +99,7 @@ final class BatchScenario {
         "the batch is visible after", run.event("the batch is visible") - committed, "s");
     findings.figure("lag is under 1 s again after", run.recover(committed), "s");
     findings.figure("the batch was open for", committed - opened, "s");
-    findings.figure("changes that were written before its commit", early, "");
+    findings.figure("changes that were written before its commit", (double) early, "");
     double whileOpen = run.worstP99Between(opened, committed - 0.5);
     findings.millis("worst second's p99 while it is open", whileOpen, 150);
     findings.seconds("worst lag after its commit", worstLagSince(run, committed - 1.5), 1);

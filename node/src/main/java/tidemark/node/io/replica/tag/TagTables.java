@@ -26,6 +26,15 @@ public record TagTables(Session session) {
           AND NOT EXISTS (SELECT FROM tidemark_data.arrival WHERE channel = -1 AND own.barrier = ANY (made)))
       """;
 
+  private static final String TRANSFER =
+      """
+      WITH moved AS (
+        UPDATE tidemark_data.tag_range SET stream = ? WHERE channel = ? AND stream = ? AND state IN ('OPEN', 'STOPPED')
+        RETURNING first_tag, last_tag)
+      UPDATE tidemark_data.slice SET newest_savepoint = ? FROM moved
+      WHERE tag BETWEEN first_tag AND last_tag AND newest_savepoint <> ?
+      """;
+
   public List<TagRange> ranges(int channel) throws SQLException {
     return session.list(RANGES, TagTables::range, channel);
   }
@@ -33,7 +42,13 @@ public record TagTables(Session session) {
   private static TagRange range(ResultSet row) throws SQLException {
     TagRange.Slice newest =
         new TagRange.Slice(
-            row.getLong(6), row.getLong(7), row.getInt(8), row.getLong(9), row.getLong(10));
+            row.getLong(6),
+            row.getLong(7),
+            row.getInt(8),
+            row.getLong(9),
+            row.getLong(10),
+            row.getLong(11),
+            row.getLong(12));
     return new TagRange(
         row.getLong(1),
         row.getLong(2),
@@ -76,7 +91,23 @@ public record TagTables(Session session) {
     } else if (step instanceof StoredTags.AddSlice add) {
       addSlice(add, pipeline);
     } else if (step instanceof StoredTags.Cut cut) {
-      pipeline.add("SELECT tidemark_data.cut_range(?, ?)", cut.range().first(), cut.savepoint());
+      TagRange range = cut.range();
+      pipeline.add(
+          "SELECT tidemark_data.cut_range(?, min(tag)) FROM tidemark_data.slice WHERE tag BETWEEN ? AND ? AND newest_savepoint >= ?",
+          range.first(),
+          range.first(),
+          range.last(),
+          cut.savepoint());
+    } else if (step instanceof StoredTags.Shorten shorten) {
+      pipeline.add("SELECT tidemark_data.cut_range(?, ?)", shorten.range().first(), shorten.tag());
+    } else if (step instanceof StoredTags.Transfer transfer) {
+      pipeline.add(
+          TRANSFER,
+          transfer.to(),
+          transfer.channel(),
+          transfer.from(),
+          transfer.newestSavepoint(),
+          transfer.newestSavepoint());
     } else if (step instanceof StoredTags.Commit commit) {
       pipeline.add(
           "UPDATE tidemark_data.tag_range SET state = 'COMMITTED', commit_lsn = ?, needed_until = ?"
@@ -102,12 +133,14 @@ public record TagTables(Session session) {
   private static void addSlice(StoredTags.AddSlice add, Pipeline pipeline) throws SQLException {
     TagRange.Slice slice = add.slice();
     pipeline.add(
-        "INSERT INTO tidemark_data.slice VALUES (?, ?, ?, ?, ?, ?)",
+        "INSERT INTO tidemark_data.slice VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
         slice.tag(),
         slice.chunk(),
         slice.newestSavepoint(),
         slice.changes(),
         slice.digest(),
+        slice.opening(),
+        slice.contents(),
         add.keys());
     int[] more =
         add.tables().stream()

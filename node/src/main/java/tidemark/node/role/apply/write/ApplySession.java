@@ -232,6 +232,11 @@ public final class ApplySession implements StagedChanges {
     }
 
     @Override
+    public long nowNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
     public boolean hidesTags(Table table) {
       return hiding.contains(table.id())
           || (unchecked(() -> new TagTables(session).hidesTags(table)) && hiding.add(table.id()));

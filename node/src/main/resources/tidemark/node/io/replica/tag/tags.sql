@@ -16,7 +16,7 @@ CREATE SEQUENCE tidemark_data.first_tag START 4611686018427387904 INCREMENT 1048
 -- Each TagRange.Slice, with the keys by which its rows are revoked.
 CREATE TABLE tidemark_data.slice (
   tag int8 PRIMARY KEY, chunk int8 NOT NULL, newest_savepoint int NOT NULL, changes int8 NOT NULL, digest int8 NOT NULL,
-  keys bytea NOT NULL) WITH (vacuum_truncate = off);
+  opening int8 NOT NULL, contents int8 NOT NULL, keys bytea NOT NULL) WITH (vacuum_truncate = off);
 ALTER TABLE tidemark_data.slice ALTER keys SET STORAGE EXTERNAL;
 
 CREATE VIEW tidemark.tags AS SELECT first_tag, last_tag, commit_lsn FROM tidemark_data.tag_range;
@@ -66,14 +66,13 @@ BEGIN
   RETURN ARRAY(SELECT lsn FROM tidemark_data.tag_bounds WHERE id = ANY (relations) ORDER BY bound, lsn);
 END $$;
 
--- A StoredTags.Cut.
-CREATE FUNCTION tidemark_data.cut_range(first int8, savepoint int) RETURNS void LANGUAGE plpgsql AS $$
+-- Makes a dead range of a range's tags from one on, or of all if that is null.
+CREATE FUNCTION tidemark_data.cut_range(first int8, tag int8) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   rest tidemark_data.tag_range;
 BEGIN
   SELECT * INTO STRICT rest FROM tidemark_data.tag_range WHERE first_tag = first;
-  rest.first_tag := coalesce(
-    (SELECT min(tag) FROM tidemark_data.slice WHERE tag BETWEEN first AND rest.last_tag AND newest_savepoint >= savepoint), first);
+  rest.first_tag := coalesce(tag, first);
   rest.state := 'DEAD';
   IF rest.first_tag = first THEN
     UPDATE tidemark_data.tag_range SET state = rest.state WHERE first_tag = first;
