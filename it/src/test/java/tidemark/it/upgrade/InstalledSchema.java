@@ -42,6 +42,11 @@ record InstalledSchema(Map<String, String> definitions) {
               .replaceAll(
                   "((readable|readable_planning)\\('[^']*'::text, |lowest_planning\\()[(']\\d+[)']",
                   "$1LSN")
+              // A parent gets its partitions' bounds by a schema change, and so has such an LSN.
+              .replaceAll(
+                  " AND (\\( SELECT tidemark.readable%1$s AS readable\\)|tidemark.readable_planning%1$s)"
+                      .formatted("\\('public.events'::text, LSN::bigint\\)"),
+                  "")
               .split(": ", 2);
       definitions.put(parts[0], parts[1]);
     }

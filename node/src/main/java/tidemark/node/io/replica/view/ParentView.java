@@ -68,11 +68,12 @@ record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attache
   private String union(List<TableLayout> members, List<String> selected, boolean onHead) {
     List<String> branches = new ArrayList<>();
     TableLayout first = members.get(0);
+    boolean keepsFirst = onHead || members.size() == 1;
     for (TableLayout member : members) {
-      String within = onHead && branches.isEmpty() ? "true" : within(member.table());
+      String within = keepsFirst && branches.isEmpty() ? "true" : within(member.table());
       branches.add(branch(member, selected, within, member.versions()));
     }
-    if (!onHead && !parent.bounds().isEmpty()) {
+    if (!keepsFirst && !parent.bounds().isEmpty()) {
       branches.add(branch(first, selected, "now() IS NULL", first.undo()));
     }
     return String.join(" UNION ALL ", branches);
