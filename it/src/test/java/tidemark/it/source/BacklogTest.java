@@ -204,7 +204,7 @@ class BacklogTest {
             Replication.between(
                 create(server),
                 replica.createDatabase("replica"),
-                usual -> usual.set("queue.cap", "1MB"))) {
+                usual -> Replication.logical(usual).set("queue.cap", "1MB"))) {
       Database source = replication.source();
       replication.catchUp();
       replication.run().kill();
@@ -239,7 +239,7 @@ class BacklogTest {
             Replication.between(
                 create(server),
                 replica.createDatabase("replica"),
-                usual -> usual.set("queue.cap", "16MB"))) {
+                usual -> Replication.logical(usual).set("queue.cap", "16MB"))) {
       Database source = replication.source();
       replication.catchUp();
       replication.run().kill();
