@@ -1,5 +1,7 @@
 package tidemark.it.source;
 
+import tidemark.node.io.source.physical.StoredCatalogs;
+import org.apache.commons.io.file.PathUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -211,6 +213,25 @@ class PhysicalDecodingTest {
       awaitPhysical(replication);
       assertThat(replication.run().log().substring(logged))
           .doesNotContain("for schema changes", "cannot take over", "the walsender takes over");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void withoutStoredCatalogsABacklogIsScannedAndTakenOver() throws IOException {
+    try (Postgres server = Servers.small(Version.V18);
+        Replication replication = start(createSource(server, "CREATE TABLE t (k int PRIMARY KEY)"))) {
+      awaitPhysical(replication);
+      replication.run().stop();
+      PathUtils.delete(replication.cluster().dataFolder("run").resolve(StoredCatalogs.FOLDER));
+      replication.source().execute("INSERT INTO t SELECT generate_series(1, 600000)");
+
+      replication.run().restart();
+      replication.catchUp();
+
+      awaitPhysical(replication);
+      assertThat(replication.run().log()).contains("of WAL for schema changes").doesNotContain("internal error");
+      assertThat(replication.replica().value("SELECT count(*) FROM t")).isEqualTo("600000");
     }
   }
 

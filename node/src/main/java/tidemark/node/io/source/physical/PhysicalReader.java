@@ -152,7 +152,9 @@ final class PhysicalReader {
     SlotPosition slot = slotPosition(); // Before the new walsender has moved it.
 
     CatalogReader.checkServer(session);
-    boolean resumed = resumeCatalogs(slot);
+    standbys = new StandbyLimit(session, access.slot());
+scope.spawn("watching the standbys", standbys::keepAsking);
+boolean resumed = resumeCatalogs(slot);
     if (!resumed || !walsenderPosition.covers(deliverAfter)) {
       needsWalsender = true;
     }
@@ -160,8 +162,7 @@ final class PhysicalReader {
       readCatalogs();
     }
 
-    standbys = new StandbyLimit(session, access.slot(), catalogs.server().majorVersion());
-    scope.spawn("watching the standbys", standbys::keepAsking);
+    
     WalDecoder decoder =
         new WalDecoder(catalogs, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
     stream(

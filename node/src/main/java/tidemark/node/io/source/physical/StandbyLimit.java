@@ -30,10 +30,10 @@ final class StandbyLimit {
   private volatile Answer latest = new Answer(Lsn.ZERO, 0);
   private volatile long wantedNanos = System.nanoTime();
 
-  StandbyLimit(Session session, String slot, int majorVersion) {
+  StandbyLimit(Session session, String slot) throws SQLException {
     this.session = session;
     this.slot = slot;
-    hasSetting = majorVersion >= FIRST_VERSION_WITH_SETTING;
+    hasSetting = session.connection().getMetaData().getDatabaseMajorVersion() >= FIRST_VERSION_WITH_SETTING;
   }
 
   /** The limit, as far as it is below {@code wanted}. Asks the source only if it must. */
