@@ -1,7 +1,5 @@
 package tidemark.it.source;
 
-import tidemark.node.io.source.physical.StoredCatalogs;
-import org.apache.commons.io.file.PathUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -21,6 +19,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +41,7 @@ import tidemark.lab.rig.Wait;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.source.physical.StoredCatalogs;
 
 /** {@code decoding = "physical"} in a running replicator. */
 class PhysicalDecodingTest {
@@ -220,7 +220,8 @@ class PhysicalDecodingTest {
   @Test
   void withoutStoredCatalogsABacklogIsScannedAndTakenOver() throws IOException {
     try (Postgres server = Servers.small(Version.V18);
-        Replication replication = start(createSource(server, "CREATE TABLE t (k int PRIMARY KEY)"))) {
+        Replication replication =
+            start(createSource(server, "CREATE TABLE t (k int PRIMARY KEY)"))) {
       awaitPhysical(replication);
       replication.run().stop();
       PathUtils.delete(replication.cluster().dataFolder("run").resolve(StoredCatalogs.FOLDER));
@@ -230,7 +231,9 @@ class PhysicalDecodingTest {
       replication.catchUp();
 
       awaitPhysical(replication);
-      assertThat(replication.run().log()).contains("of WAL for schema changes").doesNotContain("internal error");
+      assertThat(replication.run().log())
+          .contains("of WAL for schema changes")
+          .doesNotContain("internal error");
       assertThat(replication.replica().value("SELECT count(*) FROM t")).isEqualTo("600000");
     }
   }

@@ -153,8 +153,8 @@ final class PhysicalReader {
 
     CatalogReader.checkServer(session);
     standbys = new StandbyLimit(session, access.slot());
-scope.spawn("watching the standbys", standbys::keepAsking);
-boolean resumed = resumeCatalogs(slot);
+    scope.spawn("watching the standbys", standbys::keepAsking);
+    boolean resumed = resumeCatalogs(slot);
     if (!resumed || !walsenderPosition.covers(deliverAfter)) {
       needsWalsender = true;
     }
@@ -162,7 +162,6 @@ boolean resumed = resumeCatalogs(slot);
       readCatalogs();
     }
 
-    
     WalDecoder decoder =
         new WalDecoder(catalogs, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
     stream(

@@ -33,7 +33,8 @@ final class StandbyLimit {
   StandbyLimit(Session session, String slot) throws SQLException {
     this.session = session;
     this.slot = slot;
-    hasSetting = session.connection().getMetaData().getDatabaseMajorVersion() >= FIRST_VERSION_WITH_SETTING;
+    hasSetting =
+        session.connection().getMetaData().getDatabaseMajorVersion() >= FIRST_VERSION_WITH_SETTING;
   }
 
   /** The limit, as far as it is below {@code wanted}. Asks the source only if it must. */
