@@ -23,6 +23,7 @@ Start here.
 | [apply-connections](apply-connections.md) | How channels share a pool of connections to the replica |
 | [channel-groups](channel-groups.md) | Groups of channels with their own connections; the size of a backlog's batches; what progress rows cost |
 | [writing-before-the-gate](writing-before-the-gate.md) | Writing a batch while the queues flush it, publishing in one commit, and each stage's age |
+| [statements](statements.md) | The statements that write a batch, and how they are sent |
 | [in-step](in-step.md) | How far one channel may apply ahead of the slowest |
 | [large-transactions](large-transactions.md) | Where a large transaction's changes wait until it commits |
 | [shards](shards.md) | Spreading a replica over several servers, and reading it through `postgres_fdw` |

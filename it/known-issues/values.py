@@ -89,3 +89,17 @@ def parent_computes_its_own_virtual_column(rig):
     rig.follow("""CREATE TABLE loans (id int PRIMARY KEY, fee int GENERATED ALWAYS AS (id * 2) VIRTUAL) PARTITION BY LIST (id);
                   CREATE TABLE rest PARTITION OF loans (fee GENERATED ALWAYS AS (id * 3) VIRTUAL) DEFAULT; INSERT INTO loans VALUES (1)""")
     rig.same("SELECT fee FROM loans", seconds=120)
+
+
+@expected_to_fail("an-update-copies-its-rows-large-values", fails_with="MB of WAL")
+@case()
+def counter_beside_a_large_value(rig: Rig) -> None:
+    """A counter is updated in 100 rows, each of which has an unchanged value of 250 kB."""
+    rig.follow("""CREATE TABLE files (id int PRIMARY KEY, views int, body text);
+                  INSERT INTO files SELECT id, 0, (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 7800) i)
+                  FROM generate_series(1, 100) id""")
+    (before,), = rig.replica.sql("SELECT pg_current_wal_insert_lsn()")
+    rig.source.sql("UPDATE files SET views = 1")
+    assert rig.caught_up(120), rig.log()
+    (written,), = rig.replica.sql(f"SELECT (pg_current_wal_insert_lsn() - '{before}') / 1e6")
+    assert written < 10, f"the replica wrote {written:.0f} MB of WAL"

@@ -64,6 +64,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [A transaction that has read a note holds up `destroy`](a-reader-of-a-note-holds-up-destroy.md) |
 | Stall | [After a step of the source's clock, a skew in time is loose in a backlog](a-skew-in-time-is-loose-in-a-backlog-after-a-clock-step.md) |
 | Stall | [An open `ALTER TYPE`, or a flood of DDL, holds up all tables](open-alter-type-holds-up-all-tables.md) |
+| Stall | [An update copies its row's large values to undo, although it has not changed them](an-update-copies-its-rows-large-values.md) |
 | Stall | [Any role on the source can hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [Capture cannot start during an open refresh of the signing secret](capture-cannot-start-during-a-refresh-of-the-secret.md) |
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |

@@ -18,8 +18,8 @@ import tidemark.node.io.replica.view.ShardView;
 import tidemark.node.io.replica.view.ViewFloors;
 
 /**
- * Makes the functions and views of a copy's tables again. Their storage stays as it is. So does a
- * view that is behind its storage, since it is made again when its schema change is shown.
+ * Makes the views of a copy's tables again. Their storage stays as it is. So does a view that is
+ * behind its storage, since it is made again when its schema change is shown.
  */
 public final class CopyRenewal implements Renewal {
   private final Session session;

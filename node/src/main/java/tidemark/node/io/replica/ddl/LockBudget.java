@@ -5,9 +5,7 @@ import tidemark.node.base.postgres.Session;
 
 /** How many tables one transaction may change, and still fit into the server's lock table. */
 public final class LockBudget {
-  /**
-   * Adding a first long column locks three tables, their new TOAST, a view, types and functions.
-   */
+  /** Adding a first long column locks three tables, their new TOAST, a view and types. */
   private static final int PER_TABLE_ON_A_COPY = 30;
 
   /** A head drops and creates a foreign table and a view for each shard. */
