@@ -43,7 +43,7 @@ public final class Json {
   private Json() {}
 
   /** Builds the reader and the writer for a type, which takes far longer than using them. */
-  static void prepare(Class<?> type) {
+  public static void prepare(Class<?> type) {
     MAPPER.readerFor(type);
     MAPPER.writerFor(type);
   }

@@ -1,5 +1,6 @@
 package tidemark.node.command.cli;
 
+import java.util.Set;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -66,6 +67,9 @@ public final class Tidemark {
   public static int execute(String[] arguments, Object... more) {
     // Numbers are formatted into SQL and paths too, and some locales have digits of their own.
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
+    if (arguments.length > 0 && Set.of("run", "node").contains(arguments[0])) {
+ WarmUp.storedRecords();
+}
     CommandLine line = new CommandLine(new Tidemark());
     for (Object command : more) {
       line.addSubcommand(command);

@@ -1,5 +1,11 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.Json;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.core.capture.Admissions;
+import tidemark.node.bootstrap.setup.Setup;
+import java.util.stream.Stream;
 import io.netty.handler.ssl.util.BouncyCastleUtil;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +24,12 @@ final class WarmUp {
   static void tls() {
     CompletableFuture.delayedExecutor(0, TimeUnit.SECONDS)
         .execute(BouncyCastleUtil::isBcProvAvailable);
+  }
+
+  /** A node's roles begin by reading these, so it is called before the command line is parsed. */
+  static void storedRecords() {
+    CompletableFuture.delayedExecutor(0, TimeUnit.SECONDS)
+        .execute(() -> Stream.of(Setup.class, Admissions.class, VerifiedSourceRecord.class, SchemaChange.Ddl.class).forEach(Json::prepare));
   }
 
   /** All channels would otherwise wait for this at the first schema change. */

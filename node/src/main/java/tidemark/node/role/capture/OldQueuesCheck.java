@@ -1,5 +1,9 @@
 package tidemark.node.role.capture;
 
+import tidemark.node.base.task.Task;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -27,6 +31,7 @@ import tidemark.node.io.source.SourceNotes;
  */
 final class OldQueuesCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int PARALLELISM = 8;
   private static final long POLL_MILLIS = 1000;
   private static final long STANDSTILL_MILLIS = 10_000;
 
@@ -100,12 +105,18 @@ final class OldQueuesCheck {
       }
       cursors = copy.cursors();
     }
-    for (Map.Entry<Integer, ChannelProgress.Cursor> each : cursors.entrySet()) {
-      if (attempt.hasLost(each.getKey(), each.getValue())) {
-        return true;
+    AtomicBoolean hasLost = new AtomicBoolean();
+    List<Task> checks = new ArrayList<>();
+    cursors.forEach(
+        (channel, cursor) -> checks.add(() -> hasLost.compareAndSet(false, attempt.hasLost(channel, cursor))));
+    try (Scope scope = parent.own(new Scope())) {
+      scope.runAll("cursor", PARALLELISM, checks);
+    } catch (ExecutionException e) {
+      if (!hasLost.get()) {
+        throw e;
       }
     }
-    return false;
+    return hasLost.get();
   }
 
   /** What is left of the queues may be all that a copy can get, unless new ones can be made. */
