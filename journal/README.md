@@ -83,6 +83,7 @@ Start here.
 | [stale-zookeeper-reads](stale-zookeeper-reads.md) | Why a ledger is removed, and a term confirmed, only by a quorum |
 | [full-disks](full-disks.md) | A bookie whose disk fills up |
 | [source-history](source-history.md) | Detecting a source whose WAL has diverged after a restore or failover |
+| [one-way](one-way.md) | What a commit waits for on the source |
 | [receipts](receipts.md) | When a copy may be emptied |
 | [skew-and-clock-steps](skew-and-clock-steps.md) | A skew in time, when the source's clock is stepped |
 | [silent-rollbacks](silent-rollbacks.md) | Savepoint rollbacks that logical decoding does not report |

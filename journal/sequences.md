@@ -45,7 +45,7 @@ What is left, in milliseconds over loopback, with one `bigserial` table for each
 | 2,000 | 18 | 7.3 / 11.6 | 6.4 / 9.6 | 0.2 | 54 |
 
 **So a look still works for each sequence,** and a commit waits for a look and for the pause before it, which is twice a look's time. The sequences are listed anew when one is made or altered, and every second while one is locked or unreadable.
-No query tells which sequences have moved: the statistics come late, and the logical stream has no record of them. The WAL itself has one for every `setval`, so a decoder that reads it can replace the look.
+No query tells which sequences have moved: the statistics come late, and the logical stream has no record of them. The WAL itself has one for every `setval`, so [the physical decoder needs no look for each commit](one-way.md#the-physical-decoder).
 
 ## Wrong guesses
 - That the WAL up to a look may pay for what the look finds. The final LSN can lie at the start of that WAL, so only WAL before the previous look counts. Hence the buckets in the margin.

@@ -17,4 +17,6 @@ compares the two (`PostgresWal`). WAL without commits needs no such note, so an 
 transaction id. The lag grows by that commit's flush and three round trips. In three alternating runs of 8 s at 500 transactions a second, on a machine that was overloaded by other work,
 p50 was 51, 18 and 11 ms before, and 86, 23 and 23 ms after; p99 was 180, 60 and 21 ms, and 229, 57 and 59 ms. The bank's rate was not measured.
 
+**Since then** the note [follows the commits, and a digest covers the gap](../one-way.md).
+
 **Test.** `SourceRestoreTest.aRestoreStopsItThoughAnotherCommitHasTheSameLsnAndTime`.

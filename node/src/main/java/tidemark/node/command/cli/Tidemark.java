@@ -1,8 +1,8 @@
 package tidemark.node.command.cli;
 
-import java.util.Set;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -68,8 +68,8 @@ public final class Tidemark {
     // Numbers are formatted into SQL and paths too, and some locales have digits of their own.
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     if (arguments.length > 0 && Set.of("run", "node").contains(arguments[0])) {
- WarmUp.storedRecords();
-}
+      WarmUp.storedRecords();
+    }
     CommandLine line = new CommandLine(new Tidemark());
     for (Object command : more) {
       line.addSubcommand(command);

@@ -1,15 +1,15 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.Json;
-import tidemark.core.ddl.SchemaChange;
-import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
-import tidemark.core.capture.Admissions;
-import tidemark.node.bootstrap.setup.Setup;
-import java.util.stream.Stream;
 import io.netty.handler.ssl.util.BouncyCastleUtil;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import tidemark.core.capture.Admissions;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.node.Json;
 import tidemark.node.SourceMessageCodec;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 
 /** Has libraries do their slow first-time work in the background, before anything waits for it. */
 final class WarmUp {
@@ -29,7 +29,14 @@ final class WarmUp {
   /** A node's roles begin by reading these, so it is called before the command line is parsed. */
   static void storedRecords() {
     CompletableFuture.delayedExecutor(0, TimeUnit.SECONDS)
-        .execute(() -> Stream.of(Setup.class, Admissions.class, VerifiedSourceRecord.class, SchemaChange.Ddl.class).forEach(Json::prepare));
+        .execute(
+            () ->
+                Stream.of(
+                        Setup.class,
+                        Admissions.class,
+                        VerifiedSourceRecord.class,
+                        SchemaChange.Ddl.class)
+                    .forEach(Json::prepare));
   }
 
   /** All channels would otherwise wait for this at the first schema change. */

@@ -1,15 +1,14 @@
 package tidemark.node.role.capture;
 
-import tidemark.node.base.task.Task;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.log.Lsn;
@@ -18,6 +17,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
@@ -108,7 +108,8 @@ final class OldQueuesCheck {
     AtomicBoolean hasLost = new AtomicBoolean();
     List<Task> checks = new ArrayList<>();
     cursors.forEach(
-        (channel, cursor) -> checks.add(() -> hasLost.compareAndSet(false, attempt.hasLost(channel, cursor))));
+        (channel, cursor) ->
+            checks.add(() -> hasLost.compareAndSet(false, attempt.hasLost(channel, cursor))));
     try (Scope scope = parent.own(new Scope())) {
       scope.runAll("cursor", PARALLELISM, checks);
     } catch (ExecutionException e) {
