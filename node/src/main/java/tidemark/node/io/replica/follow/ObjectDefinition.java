@@ -22,6 +22,10 @@ import tidemark.node.io.replica.follow.WantedObject.Policy;
  */
 record ObjectDefinition(Name name, List<Statement> statements) {
   private static final String EVERYONE = "public";
+
+  /** PostgreSQL prints the OID of what has been dropped since the reading's snapshot. */
+  private static final Pattern DROPPED = Pattern.compile("^(\\d|\\.|\\?|$)");
+
   private static final Pattern GRANT = Pattern.compile("^GRANT (.*) ON .* TO (\\S+)");
   private static final Pattern READING =
       Pattern.compile("(?:SELECT|EXECUTE|USAGE)(?: \\((\\S+)\\))?");
@@ -46,7 +50,7 @@ record ObjectDefinition(Name name, List<Statement> statements) {
    */
   static List<WantedObject> wantedOf(Definitions items, boolean isOutdated) {
     List<Statement> statements = items.all(Statement.class);
-    Optional<Name> name = items.all(Name.class).stream().findFirst();
+    Optional<Name> name = items.all(Name.class).stream().filter(each -> first(DROPPED, each.name()).findAny().isEmpty()).findFirst();
     if (name.isEmpty()) {
       return statements.stream()
           .flatMap(each -> SqlText.find(EXTENSION, each.sql()))

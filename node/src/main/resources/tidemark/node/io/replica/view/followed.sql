@@ -262,7 +262,7 @@ END $$;
 CREATE FUNCTION tidemark_data.target(kind text, id oid) RETURNS text LANGUAGE sql STABLE
 RETURN kind || ' ' || CASE kind WHEN 'VIEW' THEN id::regclass::text WHEN 'TYPE' THEN id::regtype::text ELSE id::regprocedure::text END;
 
-CREATE FUNCTION tidemark_data.drop_spent() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.drop_spent() RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 DECLARE
   due record;
   dropped int := 0;
@@ -277,8 +277,11 @@ BEGIN
     LOOP
       CONTINUE WHEN EXISTS (SELECT FROM tidemark_data.users_of(due.kind, due.id));
       IF tidemark_data.target(due.kind, due.id) <> due.kind || ' ' || due.id THEN
-        CONTINUE WHEN CASE due.kind WHEN 'VIEW' THEN NOT tidemark_data.try_lock(due.id) END;
-        EXECUTE 'DROP ' || tidemark_data.target(due.kind, due.id);
+        BEGIN
+          EXECUTE 'DROP ' || tidemark_data.target(due.kind, due.id);
+        EXCEPTION WHEN OTHERS THEN
+          CONTINUE;
+        END;
       END IF;
       DELETE FROM tidemark_data.spent WHERE ctid = due.ctid;
       DELETE FROM tidemark.replaced_views WHERE view = due.id;
