@@ -57,7 +57,8 @@ BEGIN
     (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names[2], relation);
 END $$;
 SELECT tidemark_data.dump_before_markers(
-  unnest('{tidemark.consistent, tidemark.quarantined, tidemark_data.trusted_fence}'::regclass[]));
+  unnest('{tidemark.consistent, tidemark.quarantined, tidemark_data.trusted_fence}'::regclass[]
+    || '{tidemark_data.fresh_fence, tidemark_data.tag_bounds}'::regclass[]));
 
 -- A restore into a database that has its tables already would add each row once more.
 CREATE FUNCTION tidemark_data.refuse_restore() RETURNS boolean LANGUAGE plpgsql STABLE AS $$

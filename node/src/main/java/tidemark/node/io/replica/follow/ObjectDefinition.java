@@ -50,7 +50,10 @@ record ObjectDefinition(Name name, List<Statement> statements) {
    */
   static List<WantedObject> wantedOf(Definitions items, boolean isOutdated) {
     List<Statement> statements = items.all(Statement.class);
-    Optional<Name> name = items.all(Name.class).stream().filter(each -> first(DROPPED, each.name()).findAny().isEmpty()).findFirst();
+    Optional<Name> name =
+        items.all(Name.class).stream()
+            .filter(each -> first(DROPPED, each.name()).findAny().isEmpty())
+            .findFirst();
     if (name.isEmpty()) {
       return statements.stream()
           .flatMap(each -> SqlText.find(EXTENSION, each.sql()))
