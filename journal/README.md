@@ -26,6 +26,7 @@ Start here.
 | [statements](statements.md) | The statements that write a batch, and how they are sent |
 | [in-step](in-step.md) | How far one channel may apply ahead of the slowest |
 | [large-transactions](large-transactions.md) | Where a large transaction's changes wait until it commits |
+| [early-writes](early-writes.md) | Writing a large transaction while it is open, hidden and revocable |
 | [shards](shards.md) | Spreading a replica over several servers, and reading it through `postgres_fdw` |
 
 ## Tables and values

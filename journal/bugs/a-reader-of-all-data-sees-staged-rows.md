@@ -6,7 +6,7 @@ Open. Security.
 
 **How it showed.** While a large transaction is open on the source, that role finds its rows in `tidemark_data.stage`. The table's view and storage deny it.
 
-**Cause.** The role may read every table, and only row security binds it. The working tables that all replicated tables share have none: `stage`, `fragment`, `handover`, `inserted` and `former_row`. Nor has
+**Cause.** The role may read every table, and only row security binds it. The working tables that all replicated tables share have none: `stage`, `slice`, `fragment`, `handover`, `inserted` and `former_row`. Nor has
 storage that was retired before its table got row security, until it is swept.
 
 **Why it is open.** Row security on them from the start would break every dump of a replica by such a role. Turning it on with the first limited table needs an exclusive lock on tables that all workers write.

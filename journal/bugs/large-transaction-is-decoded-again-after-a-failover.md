@@ -9,7 +9,7 @@ Open. Stall.
 **Cause.** What a walsender has decoded of an open transaction ends with its process. The next one starts at the slot's `restart_lsn`, before that
 transaction, and sends later commits only after it has read that WAL again. Staged chunks are discarded with their attempt.
 
-**What was tried.** Nothing was built. Keeping the chunks would save queueing them again, but not the source's decoding, and `pgoutput` cannot be
+**What was tried.** The rows that the replica has written early [are kept](../early-writes.md). Keeping the chunks would save queueing them again, but not the source's decoding, and `pgoutput` cannot be
 asked to skip a transaction's beginning. Only a second walsender that always decodes for the spare capture would avoid it, at twice the cost to the
 source. The new walsender is at least [no longer given up](many-savepoints-make-capture-start-over.md) while it rereads.
 
