@@ -19,6 +19,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +145,38 @@ class PhysicalDecodingTest {
           assertThat(mark.seen()).isEqualTo(leap);
           assertThat(mark.lsn()).isLessThan(committed.bits());
         }
+      }
+    }
+  }
+
+  /** Nothing holds the slot then, and WAL without a commit raises no note. */
+  @SideBySide
+  @Test
+  void waitDoesNotTakeOtherWalForARestore() {
+    try (Postgres server = Servers.small(Version.V18);
+        Replication replication =
+            start(createSource(server, "CREATE TABLE t (k int PRIMARY KEY)"))) {
+      awaitPhysical(replication);
+      replication.assertSameAfter("INSERT INTO t VALUES (1)");
+      AtomicBoolean isOver = new AtomicBoolean();
+      CompletableFuture<Void> neighbour =
+          CompletableFuture.runAsync(
+              () -> {
+                while (!isOver.get()) {
+                  server
+                      .database("postgres")
+                      .execute(
+                          "SELECT pg_logical_emit_message(false, '', '', true), pg_sleep(0.002) FROM generate_series(1, 100)");
+                }
+              },
+              task -> new Thread(task).start());
+      try {
+        for (int i = 0; i < 3; i++) {
+          finish(replication.cluster().command("wait"), 0);
+        }
+      } finally {
+        isOver.set(true);
+        neighbour.join();
       }
     }
   }

@@ -14,6 +14,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SlotProblems;
+import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 
@@ -23,14 +24,17 @@ import tidemark.node.status.StatusClient;
  * Whatever it reads from here on, capture checks.
  */
 public final class SourcePositionCheck {
-  /** A capture that accepts the source takes its slot, and then raises this note. */
+  /**
+   * A capture that accepts the source takes its slot, and then raises this note. The physical
+   * decoder reads without the slot.
+   */
   private static final String IDLE_SLOTS =
       """
       SELECT coalesce(string_agg(concat(slot_name, ' ', last_value), ' ' ORDER BY slot_name), '')
       FROM pg_replication_slots
         JOIN pg_sequences ON schemaname = slot_name || '_notes' AND sequencename = 'commit_limit'
       WHERE database = current_database() AND slot_name ~ '^tidemark_'
-      HAVING NOT bool_or(active)
+      HAVING NOT bool_or(active OR 'tidemark ' || ? || slot_name IN (SELECT application_name FROM pg_stat_replication))
       """;
 
   /**
@@ -58,7 +62,8 @@ public final class SourcePositionCheck {
     Database source = Database.source(uri);
     try (Scope scope = new Scope()) {
       Session session = source.open(scope, "wait");
-      Optional<String> idleSlots = session.first(IDLE_SLOTS, row -> row.getString(1));
+      Optional<String> idleSlots =
+          session.first(IDLE_SLOTS, row -> row.getString(1), SourceObjects.physicalReader(""));
       return new Look(endOfWal(config, session, replica), idleSlots);
     } catch (SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
