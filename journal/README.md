@@ -118,7 +118,8 @@ Start here.
 | [reading-the-walsender](reading-the-walsender.md) | Getting more throughput from one walsender by limiting the TCP window |
 | [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, auditing one against the other, and where the lag is |
 | [catching-up](catching-up.md) | Decoding a WAL backlog in several SQL sessions |
-| [physical-decoder](physical-decoder.md) | Turning the physical WAL into `pgoutput`'s messages, and noticing schema changes in it |
+| [physical-decoder](physical-decoder.md) | Turning the physical WAL into `pgoutput`'s messages |
+| [wal-catalogs](wal-catalogs.md) | Following the source's catalogs in the physical WAL, and keeping them for a restart |
 | [large-parts](large-parts.md) | Applying one channel's share of a large transaction on several connections |
 | [log-records](log-records.md) | Writing fewer WAL records on the replica for a large transaction |
 | [old-snapshots](old-snapshots.md) | Limiting the slowdown that a reader's long transaction causes |

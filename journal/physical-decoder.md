@@ -29,7 +29,7 @@ recognized only by the children that its abort record lists.
 A transaction that is read again before delivery starts is not printed if the layouts' snapshot shows that it has ended. Otherwise it
 is streamed, and aborted if its commit turns out to lie before the start.
 
-**New layouts are taken without a handover.** At a commit that may have changed the layouts, the decoder stops and asks for new ones.
+**New layouts were taken without a handover,** until the decoder came to [follow the catalogs](wal-catalogs.md). At a commit that may have changed the layouts, the decoder stops and asks for new ones.
 They come from the present catalogs, so they may include later changes too. Three ways to deal with that were considered, and only the
 last was built:
 

@@ -48,5 +48,5 @@ has, and passed with LZ4 on Debian's build of 15. LZ4 was not compared on later 
 | One `double precision` | 6.8, 6.8, 6.8 |
 
 ## Left to the walsender
-The `reg*` types, `aclitem`, `tsquery`, `jsonpath`, snapshots, `oidvector` and `int2vector`; extensions' types other than `citext`, `hstore` and `ltree`,
-which includes PostGIS and pgvector; and `jsonb` that is nested more than 200 levels deep.
+The `reg*` types, `aclitem`, `tsquery`, `jsonpath`, snapshots, `oidvector` and `int2vector`; extensions' types other than `citext`, `hstore`, `ltree`,
+pgvector's, and PostGIS's `geometry` and `geography`; and `jsonb` that is nested more than 200 levels deep.

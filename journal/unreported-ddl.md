@@ -15,7 +15,7 @@ A remedy had to add no round trip for a commit, work without a superuser, and se
 | **Close early unless the reporting transaction made the change itself** | A rewrite or a key behind any other report | It misses the second rewrite |
 | **Have the drop of an unpublished table leave a trace** | A table made under `EXPLAIN ANALYZE`, which any user can do | It cannot tell an unlogged table from a logged one |
 | **Refuse a source that has the triggers off by default** | | A session's own `SET` cannot be seen |
-| Follow the catalogs in the physical WAL | All of it | Not every source gives that out. Not built yet |
+| Follow the catalogs in the physical WAL | All of it | Not every source gives that out. [Built later](wal-catalogs.md#unreported-ddl) |
 
 Only the three in bold were built, and the first was tried; [their entry](bugs/a-later-report-hid-unreported-ddl.md) has the costs, and [this one](bugs/ddl-that-the-look-at-the-catalogs-misses.md) what is left.
 

@@ -40,6 +40,9 @@ class CatalogFollowingTest {
   private static final Map<Postgres.Version, Postgres> SERVERS = new TreeMap<>();
   private static final AtomicInteger DATABASES = new AtomicInteger();
 
+  /** The first has the server connect to others. After the other two, pgoutput itself fails. */
+  private static final List<String> LEFT_OUT = List.of("subscription", "attribute_version", "rowtypes_alter");
+
   private final Scope scope = new Scope();
   private final Map<Character, Connection> sessions = new HashMap<>();
   private Postgres server;
@@ -150,13 +153,12 @@ class CatalogFollowingTest {
         .isSubsetOf(Reason.UNSUPPORTED_TYPE, Reason.UNSUPPORTED_TABLE, Reason.TOO_LARGE);
   }
 
-  /** Without the one script that has the server connect to others. */
   private static List<String> scheduledIn(Path folder) throws Exception {
     Files.createDirectories(folder.resolve("results"));
     return Files.readAllLines(folder.resolve("parallel_schedule")).stream()
         .filter(line -> line.startsWith("test: "))
         .flatMap(line -> Pattern.compile(" +").splitAsStream(line).skip(1))
-        .filter(script -> !script.equals("subscription"))
+        .filter(script -> !LEFT_OUT.contains(script))
         .toList();
   }
 
