@@ -41,7 +41,8 @@ class CatalogFollowingTest {
   private static final AtomicInteger DATABASES = new AtomicInteger();
 
   /** The first has the server connect to others. After the other two, pgoutput itself fails. */
-  private static final List<String> LEFT_OUT = List.of("subscription", "attribute_version", "rowtypes_alter");
+  private static final List<String> LEFT_OUT =
+      List.of("subscription", "attribute_version", "rowtypes_alter");
 
   private final Scope scope = new Scope();
   private final Map<Character, Connection> sessions = new HashMap<>();

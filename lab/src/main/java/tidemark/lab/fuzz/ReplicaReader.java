@@ -26,7 +26,8 @@ final class ReplicaReader implements AutoCloseable {
       """
       SELECT format('%I.%I', n.nspname, c.relname)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-      WHERE c.relkind = 'v' AND n.nspname !~ '^(pg_|tidemark|information_schema)' AND (n.nspname, c.relname) <> ('audit', 'pair')
+      WHERE c.relkind = 'v' AND n.nspname !~ '^(pg_|tidemark|information_schema)'
+        AND NOT EXISTS (SELECT FROM tidemark_data.followed WHERE relation = c.oid AND kind = 'VIEW')
         AND c.relname !~ '^_tm_(covered|spent|replaced)_' ORDER BY 1""";
 
   /** The outer join gives the LSN for an empty table too. */
