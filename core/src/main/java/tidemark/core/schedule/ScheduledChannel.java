@@ -1,5 +1,6 @@
 package tidemark.core.schedule;
 
+import tidemark.core.log.QueueOffset;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -90,6 +91,10 @@ public class ScheduledChannel<H> {
 
   // The scheduler's own records.
   boolean inTurn;
+
+  /** During a tentative turn, where its frames begin. All before them are committed. */
+  Optional<QueueOffset> tentativeFrom = Optional.empty();
+
   long lastTurn;
   Urgency urgency = new Urgency(0, Lsn.ZERO, 0, 0);
   long heldBytes;
@@ -243,6 +248,14 @@ public class ScheduledChannel<H> {
   final void setLimit(LimitAndEnd now) {
     limitAndEnd = now;
     advanceWithoutWriting();
+    // Other channels' earlier commits must not wait for this one's tentative batch.
+    DurableWatermark tail = now.applyLimit().tail();
+    if (tentativeFrom
+        .filter(from -> from.frames() == tail.frames() && from.bytes() == tail.bytes())
+        .isPresent()) {
+      ResolvedLsn before = resolved;
+      resolved = new ResolvedLsn(before.timedLsn().max(now.applyLimit().gate()), before.applied());
+    }
   }
 
   /**

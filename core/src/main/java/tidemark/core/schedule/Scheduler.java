@@ -180,6 +180,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
     longLockWaits -= turn.longLockWait() ? 1 : 0;
     for (C channel : turn.channels()) {
       channel.inTurn = false;
+      channel.tentativeFrom = Optional.empty();
       channel.advanceWithoutWriting();
       amidParts.set(places.get(channel), channel.isAmidPart());
     }
@@ -291,6 +292,9 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
         turns++;
         for (C channel : candidate.channels()) {
           channel.inTurn = true;
+          if (candidate.tentative()) {
+            channel.tentativeFrom = Optional.of(channel.worker().received());
+          }
           channel.lastTurn = turns;
         }
         return Optional.of(

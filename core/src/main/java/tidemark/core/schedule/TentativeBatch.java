@@ -27,9 +27,16 @@ public final class TentativeBatch {
   /** Gives the pushed frames to the workers of a {@linkplain Turn#tentative tentative} turn. */
   public TentativeBatch(List<? extends ScheduledChannel<?>> channels) {
     this.channels = channels;
+    TimedLsn nextFlush = nextFlush(channels);
     for (ScheduledChannel<?> channel : channels) {
       ApplyLimit given = channel.limitAndEnd().applyLimit();
-      List<Frame> frames = channel.tentativeFrames(given);
+      List<Frame> frames =
+          channel.tentativeFrames(given).stream()
+              .takeWhile(
+                  frame ->
+                      frame.start().frames() < given.tail().frames()
+                          || nextFlush.covers(frame.watermark()))
+              .toList();
       frames.forEach(channel.worker()::receive);
       if (frames.isEmpty()) {
         limits.add(given);
@@ -39,6 +46,21 @@ public final class TentativeBatch {
         limits.add(expected(given, last.end()));
       }
     }
+  }
+
+  /**
+   * The first watermark of their frames that the gate has not passed. With slow queues there are
+   * several, and the batch must not wait for the last.
+   */
+  private static TimedLsn nextFlush(List<? extends ScheduledChannel<?>> channels) {
+    TimedLsn next = TimedLsn.MAX;
+    for (ScheduledChannel<?> channel : channels) {
+      ApplyLimit given = channel.limitAndEnd().applyLimit();
+      for (Frame frame : channel.tentativeFrames(given)) {
+        next = given.gate().covers(frame.watermark()) ? next : next.min(frame.watermark());
+      }
+    }
+    return next;
   }
 
   /** {@code end} is not before the durable end, so no part up to the gate lies beyond it. */

@@ -174,6 +174,33 @@ class SchedulerTest {
     assertThat(ids(dispatch().get(0))).containsExactly(0);
   }
 
+  @Test
+  void aTentativeBatchDoesNotWaitForALaterFlush() {
+    start(1, 3, id -> 0);
+    Frame first = pushFirstFrame();
+    TimedLsn later = new TimedLsn(new Lsn(3000), 0);
+    channels.get(0).frameCache.put(new Frame(0, 0, false, first.end(), later, false, new byte[0]));
+    TentativeBatch batch = new TentativeBatch(dispatch().get(0).channels());
+
+    reportDurable(first, first.attempt(), first.watermark());
+
+    assertThat(batch.mayCommit()).isTrue();
+  }
+
+  @Test
+  void aTentativeBatchHoldsBackNoLsnBeforeItsFrames() {
+    start(1, 3, id -> 0);
+    Frame frame = pushFirstFrame();
+    assertThat(new TentativeBatch(dispatch().get(0).channels()).mayCommit()).isFalse();
+    TimedLsn gate = new TimedLsn(new Lsn(1500), 0);
+    QueueEnd empty = new QueueEnd(new DurableWatermark(0, 0, gate), QueueEnd.Segment.NONE);
+
+    setApplyLimit(gate, Collections.nCopies(CHANNELS, empty));
+    assertThat(channels.get(0).resolved().timedLsn()).isEqualTo(gate);
+    reportDurable(frame, frame.attempt(), frame.watermark());
+    assertThat(channels.get(0).resolved().timedLsn()).isEqualTo(gate);
+  }
+
   private Frame pushFirstFrame() {
     TimedLsn watermark = new TimedLsn(new Lsn(2000), 0);
     Frame frame =
@@ -186,6 +213,10 @@ class SchedulerTest {
     List<QueueEnd> ends = new ArrayList<>(Collections.nCopies(CHANNELS, QueueEnd.UNKNOWN));
     DurableWatermark tail = new DurableWatermark(1, frame.sizeBytes(), frame.watermark());
     ends.set(0, new QueueEnd(tail, QueueEnd.Segment.NONE, attempt));
+    setApplyLimit(gate, ends);
+  }
+
+  private void setApplyLimit(TimedLsn gate, List<QueueEnd> ends) {
     scheduler.setApplyLimit(
         new AssignmentLimit(new Assignment("", 1, List.of(), 1), gate, TimedLsn.MAX, ends));
   }
@@ -204,8 +235,7 @@ class SchedulerTest {
             .mapToObj(bytes -> new DurableWatermark(Long.signum(bytes), bytes, GATE))
             .map(tail -> new QueueEnd(tail, QueueEnd.Segment.NONE))
             .toList();
-    scheduler.setApplyLimit(
-        new AssignmentLimit(new Assignment("", 1, List.of(), 1), GATE, TimedLsn.MAX, ends));
+    setApplyLimit(GATE, ends);
   }
 
   private static void claim(ScheduledChannel<?> channel, long resolved, long ordinal) {
