@@ -37,12 +37,23 @@ class StagedFaultsTest {
   private static void restartWhileWaiting(Cluster cluster) {
     World world = cluster.world();
     Site site = cluster.sites().get(0);
-    CopyServer server = site.copies.get(0);
     cluster.delayResyncs(FAULT_MILLIS);
     world.after(4000, () -> cluster.workload().requestResync(1));
-    world.after(7000, () -> cutOffFromGate(cluster, site));
+    world.after(7000, () -> cutOffAndRestartOnceWithholding(cluster, site));
+  }
+
+  /** It depends on the load when the queues are half full. */
+  private static void cutOffAndRestartOnceWithholding(Cluster cluster, Site site) {
+    World world = cluster.world();
+    CopyServer server = site.copies.get(0);
+    if (server.consistent().covers(server.durable())) {
+      assertThat(world.now()).as("the time for which it has shown all").isLessThan(14_000);
+      world.after(100, () -> cutOffAndRestartOnceWithholding(cluster, site));
+      return;
+    }
+    cutOffFromGate(cluster, site);
     world.after(
-        12_000,
+        5000,
         () -> {
           assertThat(server.consistent().covers(server.durable())).as("shows all").isFalse();
           server.restart(10);
