@@ -98,6 +98,8 @@ Start here.
 | [promotion](promotion.md) | Turning the replica into an ordinary writable database |
 | [definitions-from-outside](definitions-from-outside.md) | Collecting the defaults, constraints, views and grants that promotion needs |
 | [definitions-with-the-commit](definitions-with-the-commit.md) | Sending the changed definitions with each DDL command |
+| [carried-definitions](carried-definitions.md) | The source's views, functions, grants and policies on the live replica |
+| [partitions-for-readers](partitions-for-readers.md) | Excluding partitions, JIT, and attaching beside readers |
 | [gathering-shards](gathering-shards.md) | Promoting shards into one database |
 | [closing-the-old-source](closing-the-old-source.md) | Stopping the source in a planned promotion |
 | [contents-outside-the-wal](contents-outside-the-wal.md) | Large objects and unlogged rows in a promotion |

@@ -30,4 +30,6 @@ without the check. So the catalog stores the limits in force, and `keepingDroppe
 and its view on a shard has that check too (`StoragePolicy`). Row security on all storage would have been simpler, but would break every dump by such a role. Under a policy a look-up by a `numeric` key
 [scans the table](bugs/a-reader-can-have-its-condition-tested-first.md), so the views' owner has `BYPASSRLS`. Row security with no policy would then do, but would show empty tables if that role lost the attribute, as in a restore.
 
-**Not covered.** [What is staged](bugs/a-reader-of-all-data-sees-staged-rows.md). A partition that is replicated without its parent has only its own limits, as on the source.
+**Since then** the policies [are carried](carried-definitions.md), and the limits say which tables need a filter and who is exempt.
+
+**Not covered.** A partition that is replicated without its parent has only its own limits, as on the source.

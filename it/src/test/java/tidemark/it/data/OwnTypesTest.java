@@ -146,7 +146,7 @@ class OwnTypesTest {
               assertThat(replica.rows("SELECT reason FROM tidemark.closed_tables"))
                   .anyMatch(reason -> reason.contains("needs the extension tcn")));
 
-      replica.execute(level);
+      replica.execute("DROP EXTENSION tcn; " + level);
       replication.awaitOpen();
       assertThat(replica.rows(lowest)).containsExactly("low");
     }

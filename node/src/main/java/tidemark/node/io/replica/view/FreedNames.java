@@ -1,10 +1,12 @@
 package tidemark.node.io.replica.view;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
@@ -95,16 +97,18 @@ public record FreedNames(Session session) {
 
   /** Gives up the names that the change's new types need. {@link FreedColumns#cover} keeps them. */
   public FreedColumns.Earlier releaseForTypes(CatalogDiff diff) throws SQLException {
-    List<UserType> types = ReaderViews.newTypes(diff);
-    for (UserType type : types) {
+    for (UserType type :
+        Sets.difference(Set.copyOf(diff.after().types()), Set.copyOf(diff.before().types()))) {
       session.execute(yieldingTo(type));
     }
-    return release(types.stream().map(UserType::name));
+    return release(ReaderViews.newTypes(diff).stream().map(UserType::name));
   }
 
   /** The statement that frees a type's name, if it was carried before a table needed it. */
   public static String yieldingTo(UserType type) {
-    return "SELECT tidemark_data.yield_name(%s);\n".formatted(Sql.literal(type.name()));
+    return type.collation()
+        ? ""
+        : "SELECT tidemark_data.yield_name(%s);\n".formatted(Sql.literal(type.name()));
   }
 
   /** The names are qualified, and quoted as in SQL. */
