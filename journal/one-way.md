@@ -55,8 +55,12 @@ Each note also returns whether the source names a synchronous standby. Commits g
 
 ## Backlogs
 A look sees the present catalogs, so DDL anywhere in a backlog had the source decode all of that once more, for the report. Capture stood still meanwhile. On `core` that was half of an 8 s start, and a walsender that was behind never caught up.
-- The physical decoder needs no such search. The start with that backlog fell from 8.2 to 4.0 s.
+- The physical decoder needs no such search, unless a table has another key or was detached, which it does not always name in time. The start with that backlog fell from 8.2 to 4.0 s.
 - Behind a walsender, the look is extended every 50 ms while nothing changes. It then ends just before the DDL, whose report is among the held events. The search remains for a second DDL in one backlog, and after an outage.
+
+## Starting
+Sampled on `core` with 500 tables, in seconds: the JVM and the command line 0.9, Jackson and the stored set-up 0.5, taking the queues over 0.55, comparing the cursors 0.3, checking the source 0.55, the first look 0.35, the first batch and its publication 1.0.
+Warming Jackson beside the command line, and reading the cursors in parallel, took 0.25 off that. It is mostly cold code, so an archive of classes is the next thing to try.
 
 ## What each change gained
 `bank` from PostgreSQL at 5,000 transactions a second, with logical decoding:

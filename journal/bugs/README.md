@@ -414,6 +414,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
 | Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
+| Stop | [`wait` took a source that the physical decoder reads for a restored one](wait-took-the-physical-decoder-for-a-restore.md) |
 | Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
 | Stop | [A bookie leaked ZooKeeper sessions during an outage](a-bookie-leaked-zookeeper-sessions.md) |
 | Stop | [A bookie never started again once ZooKeeper had lost its data](bookies-refused-a-new-zookeeper.md) |

@@ -85,28 +85,38 @@ class UnreportedHistoryTest {
     }
   }
 
+  /** The first look leaves the backlog to the decoder, unless that would not name the change. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE codes ALTER code TYPE int USING code * 2",
+        "ALTER TABLE codes REPLICA IDENTITY USING INDEX by_code; UPDATE codes SET id = 3 WHERE id = 1"
+      })
+  void inALongBacklogOfThePhysicalDecoder(String unreported) throws SQLException {
+    String bulk =
+        "INSERT INTO bystander SELECT %d + i, repeat('x', 50000) FROM generate_series(1, 500) i";
+    try (Replication replication = replicatePhysically()) {
+      replication.source().execute("CREATE UNIQUE INDEX by_code ON codes (code)");
+      awaitStoredCatalogs(replication);
+      assertNeverWrong(
+          replication,
+          new History("DELETE FROM bystander", "TABLE fees", "SELECT"),
+          new History(bulk.formatted(0), "SELECT count(*) FROM bystander", bulk.formatted(500)),
+          new History(
+              "SET LOCAL event_triggers = off; " + unreported,
+              "SELECT * FROM codes ORDER BY id",
+              "SELECT"));
+    }
+  }
+
   /** Nothing is left of these in the catalogs, but the physical WAL has their rows. */
   @SideBySide
   @Test
   void undoneOrOverwrittenBeforeTheLook() throws SQLException {
     String off = "SET LOCAL event_triggers = off; ";
-    Database source = Servers.newDatabase(Postgres.Version.V17);
-    source.execute(TABLES);
-    try (Replication replication =
-        Replication.between(
-            source,
-            Servers.newDatabase(Postgres.Version.V17),
-            it ->
-                Replication.continuing(
-                    it.set("apply.evict-after", "1h").set("decoding", "physical")))) {
-      eventually(
-          () -> assertThat(replication.run().log()).contains("the physical decoder takes over"));
-      // A restart uses the stored catalogs once the slot has passed their snapshot.
-      String passed =
-          "SELECT bool_and(confirmed_flush_lsn >= '%s')::int FROM pg_replication_slots WHERE database = current_database()"
-              .formatted(replication.sourceLsn());
-      replication.assertSameAfter("INSERT INTO bystander VALUES (1)");
-      eventually(() -> assertThat(source.value(passed)).isEqualTo("1"));
+    try (Replication replication = replicatePhysically()) {
+      awaitStoredCatalogs(replication);
       assertNeverWrong(
           replication,
           new History(
@@ -359,6 +369,22 @@ class UnreportedHistoryTest {
             it -> Replication.continuing(settings.apply(it).set("apply.evict-after", "1h")));
     replication.assertSame();
     return replication;
+  }
+
+  private static Replication replicatePhysically() {
+    return replicate(
+        Servers.newDatabase(Postgres.Version.V17), it -> it.set("decoding", "physical"));
+  }
+
+  /** A restart uses them once the slot has passed their snapshot. */
+  private static void awaitStoredCatalogs(Replication replication) {
+    eventually(
+        () -> assertThat(replication.run().log()).contains("the physical decoder takes over"));
+    String passed =
+        "SELECT bool_and(confirmed_flush_lsn >= '%s')::int FROM pg_replication_slots WHERE database = current_database()"
+            .formatted(replication.sourceLsn());
+    replication.assertSameAfter("INSERT INTO bystander VALUES (0)");
+    eventually(() -> assertThat(replication.source().value(passed)).isEqualTo("1"));
   }
 
   private static void insertMegabytes(Database source, int from, int to) {
