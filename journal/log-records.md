@@ -1,5 +1,7 @@
 # A large part is applied with fewer log records
 
+`BulkUndo` has since been [removed](statements.md#wrong-guesses).
+
 ## The problem
 After the work on [large parts](large-parts.md), a transaction of 5 million rows still caused 6.7 to 7.8 s of lag against a goal of 5. The server inserts about 2 million WAL records
 a second, however many connections write. [`Waits.java`](experiments/large-parts/Waits.java) counted 14.7 million records for those

@@ -91,9 +91,11 @@ From the generator, single short runs, together with the groups of channels and 
 | The same on 2,000 tables | p50 27 ms, p99 55. 5.3 cores and 790 MB; 1,030 MB after a drain at 337,000 rows/s |
 | Draining what was received | `core` 396,000 rows/s; `bank` 838,000 before sorting at a load of 50, and 673,000 after it at 90 |
 | `bank`, start included | 523,000 and 384,000 in the same two runs |
+| `bank` on a quiet machine: what was received; start included | 911,000 on 15.7 cores; 583,000. With 36 connections 861,000 and 566,000 |
 
 The backends' profile is flat: B-trees and buffer look-ups 31%, the executor's start 21%, invalidation 0.1%. In a drain a quarter to a third of the active connections wait to insert into the WAL, at about 2 million
-records a second, and a row of the bank takes two. With its start, a drain is limited by capture's reading thread. A connection reads its frames within its turn; reading them ahead was not tried.
+records a second, and a row of the bank takes two. With its start, a drain is limited by capture's reading thread. A connection reads its frames within its turn. Since more connections gain nothing, reading them ahead was not built.
+What is left is fewer records: an update takes three and a share of a page's pruning, two of them for undo.
 
 ## Wrong guesses
 - Column arrays were expected to save a fifth. They save a tenth on many inserts, which go by `COPY` anyway, and lose on few rows.
