@@ -1,6 +1,6 @@
 # Some DDL that fires no event trigger is still missed for a while
 
-Open for the commits that a walsender decodes, which by default are all. Wrong answer.
+Open. Wrong answer. It concerns the commits that a walsender decodes, which by default are all.
 
 **Found by.** Known before this round.
 
