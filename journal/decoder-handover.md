@@ -1,6 +1,7 @@
 # The physical decoder and the walsender take turns inside one stream
 
-This describes the decoders as they once took turns. They now [work side by side](bugs/physical-decoders-rows-are-published-unaudited.md).
+For a while the decoders [worked side by side](bugs/physical-decoders-rows-are-published-unaudited.md). They take turns again, [with events for messages](physical-rows-into-frames.md).
+The digest of the layouts has given way to [following the catalogs](wal-catalogs.md).
 
 ## The problem
 The physical decoder may give up at any commit, and the walsender must then go on. Both have to start reading at the slot's

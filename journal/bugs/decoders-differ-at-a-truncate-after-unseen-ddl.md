@@ -8,8 +8,8 @@ Fixed. Stop.
 
 **Cause.** `pgoutput` describes a table before its `TRUNCATE` and the physical decoder does not, so the channels got different barriers.
 
-**Fix.** Capture now reads [only `pgoutput`'s messages](physical-decoders-rows-are-published-unaudited.md).
+**Fix.** The physical decoder describes the table too, by the catalogs as its transaction saw them. `it.wal` compares that description with `pgoutput`'s.
 
-**Cost.** None beyond that fix's.
+**Cost.** None.
 
 **Test.** `PhysicalDecodingTest.aTruncateAfterUnseenDdlClosesTheTableAsItDoesWithTheWalsender`

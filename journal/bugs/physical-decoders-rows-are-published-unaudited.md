@@ -15,4 +15,7 @@ the advancing of the slot in SQL are gone.
 
 **Cost.** All of the physical decoder's speed: `decoding = "physical"` is now a second opinion, is slower than the default, and keeps a second walsender busy. `check` says so.
 
-**Test.** `PhysicalDecodingTest.itYieldsToTheSourceToItsStandbysAndToItsAudit`, `CommitDigestsTest`
+**Since reversed.** That cost was judged too high, and [the decoder supplies the rows again](../physical-rows-into-frames.md), trusted for its tests. The audit is again by samples.
+A server that prints test values otherwise is now refused at each start.
+
+**Test.** `PhysicalDecodingTest.itYieldsToTheSourceToItsStandbysAndToItsAudit`

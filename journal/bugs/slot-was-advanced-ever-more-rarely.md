@@ -8,8 +8,8 @@ Fixed. Harm to the source.
 
 **Cause.** The pause between two advances was 15 times as long as the last advance, which takes longer after a longer pause.
 
-**Fix.** At first every pause was ended after 5 s. Now [the walsender stays at work](physical-decoders-rows-are-published-unaudited.md), and advances the slot itself.
+**Fix.** Every pause ends after 5 s.
 
-**Cost.** See there.
+**Cost.** Under much WAL, the source spends more than a 15th of a core on advancing.
 
-**Test.** `PhysicalDecodingTest.itHandsOverAtADoubtAndComesBackThroughKills`
+**Test.** `SlotAdvancePaceTest`

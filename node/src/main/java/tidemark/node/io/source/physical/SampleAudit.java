@@ -19,7 +19,7 @@ import tidemark.node.io.source.objects.SourceObjects;
  * the {@link SlotAdvancer}'s thread has the source decode the same transactions.
  *
  * <p>No sample is audited while a large transaction is open, or until the slot's {@code
- * restart_lsn} has passed it, since the source would have to decode all of that too.
+ * restart_lsn} has passed it, since the source would have to decode all of that too. The same holds for DDL: what {@code pgoutput} makes of a transaction that was open across it depends on its caches.
  */
 final class SampleAudit {
   private static final int MAX_EVENTS = 10_000;
@@ -56,8 +56,8 @@ final class SampleAudit {
 
   private volatile Optional<AuditSample> recorded = Optional.empty();
 
-  /** The last position at which a large transaction was open. */
-  private volatile Lsn lastStreamed = Lsn.ZERO;
+  /** The last position at which a large transaction was open, or DDL was committed. */
+  private volatile Lsn lastUnsuitable = Lsn.ZERO;
 
   // For capture's thread.
   private AuditSample recording;
@@ -76,13 +76,12 @@ final class SampleAudit {
       }
     }
     if (next.event() instanceof WalEvent.Keepalive) {
-      beginOrEndSample(splice);
-    }
+      beginOrEndSample(splice); } else if (next.event() instanceof WalEvent.Commit commit && !commit.altered().isEmpty()) { lastUnsuitable = commit.commit().lsn(); }
   }
 
   private void beginOrEndSample(StreamSplice splice) {
     if (!splice.isBetweenTransactions()) {
-      lastStreamed = splice.delivered();
+      lastUnsuitable = splice.delivered();
     } else if (recording != null && recording.transactions() > 0) {
       if (System.nanoTime() - startedNanos > RECORDING_NANOS) {
         endSample();
@@ -116,17 +115,17 @@ final class SampleAudit {
     return begin.map(released::min).orElse(released);
   }
 
-  /** Drops the sample if comparing it would make the source reread a large transaction. */
-  boolean dropIfCostly(Session session, String slot, AuditSample sample) throws SQLException {
-    boolean costly =
+  /** Drops the sample if comparing it would make the source reread a large transaction, or DDL. */
+  boolean dropIfUnsuitable(Session session, String slot, AuditSample sample) throws SQLException {
+    boolean unsuitable =
         session.queryBoolean(
             "SELECT restart_lsn < ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
-            lastStreamed.min(sample.after()).toString(),
+            lastUnsuitable.min(sample.after()).toString(),
             slot);
-    if (costly) {
+    if (unsuitable) {
       finish(SHORTEST_PAUSE_NANOS);
     }
-    return costly;
+    return unsuitable;
   }
 
   private void finish(long pauseNanos) {

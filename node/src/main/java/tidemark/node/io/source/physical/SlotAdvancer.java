@@ -28,6 +28,9 @@ final class SlotAdvancer {
   /** The slot is touched this often at least, for {@code idle_replication_slot_timeout}. */
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** An advance rereads all the WAL that an open transaction has kept, at some 500 MB a second. */
+  private static final Duration LONGEST_ADVANCE = Duration.ofMinutes(15);
+
   /** The walsender that held the slot may take a moment to exit. */
   private static final int TRIES_WHILE_IN_USE = 10;
 
@@ -86,15 +89,14 @@ final class SlotAdvancer {
 
   /** Returns only when an audit has found a difference. */
   private PhysicalFailure keepAdvancing(Session session) throws SQLException, InterruptedException {
-    // An advance takes as long as the WAL is that an open transaction has kept.
-    session.withNetworkTimeout(Duration.ZERO);
+    session.withNetworkTimeout(LONGEST_ADVANCE);
     int timesInUse = 0;
     for (Duration pause = SlotAdvancePace.SHORTEST_PAUSE; ; ) {
       Thread.sleep(pause.toMillis());
       try {
         Lsn target = released;
         Optional<AuditSample> sample = audit.sampleBelow(target);
-        if (sample.isPresent() && !audit.dropIfCostly(session, access.slot(), sample.get())) {
+        if (sample.isPresent() && !audit.dropIfUnsuitable(session, access.slot(), sample.get())) {
           advance(session, sample.get().after());
           Optional<AuditSample> expected = audit.decodeAgain(session, access.slot(), sample.get());
           Optional<AuditSample.Difference> difference = expected.flatMap(sample.get()::compareWith);
