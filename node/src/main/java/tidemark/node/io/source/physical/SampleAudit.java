@@ -19,7 +19,9 @@ import tidemark.node.io.source.objects.SourceObjects;
  * the {@link SlotAdvancer}'s thread has the source decode the same transactions.
  *
  * <p>No sample is audited while a large transaction is open, or until the slot's {@code
- * restart_lsn} has passed it, since the source would have to decode all of that too. The same holds for DDL: what {@code pgoutput} makes of a transaction that was open across it depends on its caches.
+ * restart_lsn} has passed it, since the source would have to decode all of that too. The same holds
+ * for DDL: what {@code pgoutput} makes of a transaction that was open across it depends on its
+ * caches.
  */
 final class SampleAudit {
   private static final int MAX_EVENTS = 10_000;
@@ -76,7 +78,10 @@ final class SampleAudit {
       }
     }
     if (next.event() instanceof WalEvent.Keepalive) {
-      beginOrEndSample(splice); } else if (next.event() instanceof WalEvent.Commit commit && !commit.altered().isEmpty()) { lastUnsuitable = commit.commit().lsn(); }
+      beginOrEndSample(splice);
+    } else if (next.event() instanceof WalEvent.Commit commit && !commit.altered().isEmpty()) {
+      lastUnsuitable = commit.commit().lsn();
+    }
   }
 
   private void beginOrEndSample(StreamSplice splice) {
