@@ -37,12 +37,7 @@ import tidemark.node.io.queue.SpillArea;
  * gets fewer and larger frames.
  */
 final class CaptureLoop {
-  private static final long GAP_PER_FRAME_NANOS = 75_000;
-
-  /** Each flush also costs the replica a statement for each table that it has rows of. */
-  private static final long GAP_PER_FRAME_WITH_MANY_TABLES_NANOS = 120_000;
-
-  private static final int MANY_TABLES = 32;
+  private static final long GAP_PER_FRAME_NANOS = 120_000;
   private static final long GATHERED_BYTES = 16 << 10;
   private static final long ROW_OVERHEAD_BYTES = 100;
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(10).toNanos();
@@ -256,16 +251,10 @@ final class CaptureLoop {
       capture.flush(heartbeat);
       flushed.run();
       long frames = capture.framesSent() - sent;
-      busyNanos = frames == 0 ? 0 : Math.max(flushIntervalNanos, frames * gapPerFrameNanos());
+      busyNanos = frames == 0 ? 0 : Math.max(flushIntervalNanos, frames * GAP_PER_FRAME_NANOS);
       lastCutNanos = now;
     }
     return lastCutNanos + gapNanos() - now;
-  }
-
-  private long gapPerFrameNanos() {
-    return capture.catalog().tables().size() < MANY_TABLES
-        ? GAP_PER_FRAME_NANOS
-        : GAP_PER_FRAME_WITH_MANY_TABLES_NANOS;
   }
 
   private long gapNanos() {
