@@ -52,6 +52,8 @@ The JVM was paused for 16 to 35% of that drain. Each pause copies all batches th
 
 The rates differ by less than the noise. A batch now has 8 kB for each table, from 160 to 512 kB. On the replica a quarter of the active backends waited to insert WAL.
 
+With both changes, 32 idle cores drained 9.6 million queued rows at 911,000 a second, with 15.7 cores on the replica. With 36 connections it was 861,000. Including capture and its start of 3.2 s, it was 583,000.
+
 ## One progress row for a transaction: not built
 A backend's CPU time for a transaction that writes nothing else, with warm caches ([the trial](experiments/hot-path/progress-rows.py), two runs). An empty one takes 20 to 30 µs.
 

@@ -1,6 +1,5 @@
 package tidemark.core.schedule;
 
-import tidemark.core.log.QueueOffset;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,6 +14,7 @@ import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueEnd;
+import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.ResolvedLsn;
 
