@@ -18,6 +18,9 @@ import tidemark.core.wal.tuple.TableLayout;
 
 /** Queues the events of transactions in the order in which {@code pgoutput} sends them. */
 final class EventWriter {
+  /** Dropped tables stay among the described ones, so all are forgotten at this number. */
+  private static final int MAX_DESCRIBED = 20_000;
+
   private record Unprinted(WalEvent.Context context, Change change) implements PendingEvent {
     @Override
     public SourceEvent print(RowPrinter printer) {
@@ -74,6 +77,9 @@ final class EventWriter {
   }
 
   private void sendWhole(OpenTransaction transaction) {
+    if (described.size() >= MAX_DESCRIBED) {
+      described.clear();
+    }
     WalEvent.Context context = new WalEvent.Context(transaction.xid(), 0);
     for (Change change : transaction.takeChanges()) {
       send(change, context, described);

@@ -2,9 +2,12 @@ package tidemark.core.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.core.wal.SyntheticCatalogs.tableRow;
 import static tidemark.core.wal.SyntheticWal.DATABASE;
 import static tidemark.core.wal.SyntheticWal.START;
+import static tidemark.core.wal.SyntheticWal.TABLE;
 
+import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.SourceEvent;
@@ -84,6 +87,26 @@ class WalDecoderMemoryTest {
             write(SyntheticWal.catalogInsert(10, SyntheticWal.PG_CLASS, item, row, 13));
           }
         });
+  }
+
+  @Test
+  void theLayoutsOfATablesFormerFilesAreNotKept() {
+    CatalogFollower catalogs = SyntheticCatalogs.follower();
+    decoder = new WalDecoder(catalogs, SyntheticWal.NO_LZ4, START, START, LARGEST_ROW_BYTES);
+    WeakReference<?> first =
+        new WeakReference<>(catalogs.committed().in(SyntheticWal.SERVER.file(0, TABLE)).table());
+    for (int i = 0; i < 200; i++) {
+      byte[] before = tableRow("notes", TABLE + 2 * i);
+      byte[] after = tableRow("notes", TABLE + 2 * i + 2);
+      write(
+          SyntheticWal.catalogUpdate(
+              10 + i, SyntheticWal.PG_CLASS, i == 0 ? 1 : 99 + i, 100 + i, before, after, 13),
+          SyntheticWal.commit(10 + i));
+      assertThat(catalogs.committed().in(SyntheticWal.SERVER.file(0, TABLE + 2 * i + 2)).table())
+          .isNotNull();
+    }
+    System.gc();
+    assertThat(first.get()).isNull();
   }
 
   private static WalDecoder decoderAfter(Lsn deliverAfter) {

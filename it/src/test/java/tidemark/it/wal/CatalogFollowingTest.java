@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,29 @@ class CatalogFollowingTest {
     assertThat(reread.doubts())
         .allSatisfy(doubt -> assertThat(doubt).hasMessageContaining("rewritten just before"));
     stored.assertCatalogsAsOnTheServer();
+  }
+
+  @Test
+  void storedCatalogsThatAreCutOrDamagedAreNotUsed() throws Exception {
+    create(Postgres.Version.NEWEST);
+    DecoderComparison comparison = scope.own(new DecoderComparison(server, database));
+    database.execute("CREATE TABLE t (id int PRIMARY KEY)");
+    comparison.restartFromStoredCatalogs(); // The log now ends with the record at restart_lsn.
+    Path log = comparison.storedCatalogsFolder().toFile().listFiles()[0].toPath();
+    byte[] whole = Files.readAllBytes(log);
+
+    for (int at : List.of(0, whole.length / 2, whole.length - 500, whole.length - 1)) {
+      Files.write(log, Arrays.copyOf(whole, at));
+      assertThat(comparison.tryToResumeDecoder()).as("cut at %d", at).isFalse();
+      byte[] damaged = whole.clone();
+      damaged[at]++;
+      Files.write(log, damaged);
+      assertThat(comparison.tryToResumeDecoder()).as("damaged at %d", at).isFalse();
+    }
+    Files.write(log, whole);
+    comparison.resumeDecoder();
+    database.execute("INSERT INTO t VALUES (1)");
+    assertThat(comparison.assertSameAsPgOutput()).isOne();
   }
 
   /** The folder is PostgreSQL's {@code src/test/regress}; see {@code docs/testing.md}. */

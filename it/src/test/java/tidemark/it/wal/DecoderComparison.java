@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -110,9 +111,19 @@ final class DecoderComparison implements AutoCloseable {
 
   /** Starts a new decoder with the stored catalogs, where the last one has stopped. */
   void resumeDecoder() {
+    assertThat(tryToResumeDecoder()).as("the stored catalogs are of use").isTrue();
+  }
+
+  boolean tryToResumeDecoder() {
     Lsn delivered = decoder.decodedUpTo();
     reopenStoredCatalogs();
-    decodeWith(stored.resume(PUBLICATIONS, restartLsn, delivered).orElseThrow(), delivered);
+    Optional<CatalogFollower> follower = stored.resume(PUBLICATIONS, restartLsn, delivered);
+    follower.ifPresent(resumed -> decodeWith(resumed, delivered));
+    return follower.isPresent();
+  }
+
+  Path storedCatalogsFolder() {
+    return scratch.folder();
   }
 
   /** The same, after the slot has advanced as far as it can. */

@@ -13,8 +13,8 @@ import tidemark.core.wal.catalog.CatalogFile.Version;
 
 /** The catalogs' rows as one transaction sees them: those that are committed, and its own. */
 final class CatalogView {
-  /** Entries for dropped relations stay in a cache, so it is emptied at this size. */
-  private static final int MAX_CACHED = 100_000;
+  /** A cache drops its outdated entries when it has doubled, and grown by this many more. */
+  private static final int SWEEP_SLACK = 64;
 
   /** What has been made from rows, and the slots of the keys that were looked up for it. */
   private static final class Entry<V> {
@@ -34,6 +34,7 @@ final class CatalogView {
     private final Map<K, Entry<V>> entries = new HashMap<>();
     private final Function<K, V> function;
     private final Cache<K, V> committed;
+    private int sweepAt = SWEEP_SLACK;
 
     /** {@code committed} is the same cache in the view of the committed rows, or null in that. */
     Cache(Function<K, V> function, Cache<K, V> committed) {
@@ -94,8 +95,9 @@ final class CatalogView {
     }
 
     private void put(K key, Entry<V> entry) {
-      if (entries.size() >= MAX_CACHED) {
-        entries.clear();
+      if (entries.size() >= sweepAt) {
+        entries.values().removeIf(old -> changes.anyChangedAfter(old.checkedAt, old.slots));
+        sweepAt = 2 * entries.size() + SWEEP_SLACK;
       }
       entries.put(key, entry);
     }
