@@ -55,7 +55,7 @@ Each note also returns whether the source names a synchronous standby. Commits g
 
 ## Backlogs
 A look sees the present catalogs, so DDL anywhere in a backlog had the source decode all of that once more, for the report. Capture stood still meanwhile. On `core` that was half of an 8 s start, and a walsender that was behind never caught up.
-- The physical decoder needs no such search, unless a table has another key or was detached, which it does not always name in time. The start with that backlog fell from 8.2 to 4.0 s.
+- The physical decoder needs no such search, unless a table has another key, which it does not always name. The start with that backlog fell from 8.2 to 4.0 s.
 - Behind a walsender, the look is extended every 50 ms while nothing changes. It then ends just before the DDL, whose report is among the held events. The search remains for a second DDL in one backlog, and after an outage.
 
 ## Starting

@@ -14,7 +14,6 @@ The others also concern `EXPLAIN ANALYZE CREATE TABLE AS` and what goes with a s
 - at a site that does not wait for closed tables, if a new table is renamed or dropped before the look. Its first name gives 42P01 in the one case, and its columns 42703 in the other;
 - before the queues were made anew, if a channel was in the middle of a large commit when they were lost, or if capture died between recording a closure and queueing it;
 - at the LSNs that are vouched for while a transaction with only such DDL is in the WAL, but has yet to become visible and [send its invalidations](../one-way.md); or after a commit that [went on while it waited for a standby](commit-that-waited-for-a-standby-held-up-capture.md), if its DDL takes no lock, as that of text search does not;
-- between the two transactions of a `DETACH CONCURRENTLY`, if the partition is then dropped, all within a physical decoder's backlog of over 16 MB;
 - if a rename commits amid a look, in such a flood of DDL that the look has [started over twice](a-name-was-denied-between-two-looks.md). The table that takes the name is then missing until the next look.
 
 Definitions that change without a trigger, as by `REASSIGN OWNED`, are in a promotion after a lost source only once they have been read, up to 5 s later. Its report says so.

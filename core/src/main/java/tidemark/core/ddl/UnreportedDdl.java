@@ -444,7 +444,7 @@ public final class UnreportedDdl {
 
   /**
    * Whether the physical decoder would name each difference as an {@link AlteredObject} in time. It
-   * does not if another index becomes the key, or at the beginning of a concurrent detach.
+   * does not if another index becomes the key.
    */
   public boolean isShownByTheWal() {
     return differing.stream()
@@ -452,8 +452,7 @@ public final class UnreportedDdl {
         .allMatch(
             id ->
                 present.get(id).storage().keyVersion()
-                        == known.tracked.get(id).storage().keyVersion()
-                    && present.get(id).parents().containsAll(known.tracked.get(id).parents()));
+                    == known.tracked.get(id).storage().keyVersion());
   }
 
   /** For WAL that shows each change of the catalogs itself, at its commit. */

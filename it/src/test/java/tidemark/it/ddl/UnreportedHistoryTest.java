@@ -49,6 +49,9 @@ class UnreportedHistoryTest {
       CREATE TRIGGER brake BEFORE INSERT OR UPDATE ON tidemark_data.channel FOR EACH ROW EXECUTE FUNCTION public.brake();
       ALTER TABLE tidemark_data.channel ENABLE ALWAYS TRIGGER brake""";
 
+  /** For a command that cannot share a query with others. */
+  private static final String NEXT_QUERY = ";;";
+
   /** The query is asked between the two commands. */
   private record History(String first, String query, String later) {}
 
@@ -102,6 +105,12 @@ class UnreportedHistoryTest {
       assertNeverWrong(
           replication,
           new History("DELETE FROM bystander", "TABLE fees", "SELECT"),
+          new History(
+              "SET event_triggers = off"
+                  + NEXT_QUERY
+                  + "ALTER TABLE postings DETACH PARTITION one CONCURRENTLY",
+              "TABLE postings",
+              "DROP TABLE one"),
           new History(bulk.formatted(0), "SELECT count(*) FROM bystander", bulk.formatted(500)),
           new History(
               "SET LOCAL event_triggers = off; " + unreported,
@@ -410,7 +419,7 @@ class UnreportedHistoryTest {
     Database replica = replication.replica();
     List<History> histories = List.of(all);
     replication.run().kill();
-    histories.forEach(history -> source.execute(history.first()));
+    histories.forEach(history -> source.execute(history.first().split(NEXT_QUERY, -1)));
     List<List<String>> expected = histories.stream().map(it -> source.rows(it.query())).toList();
     Lsn between = replication.sourceLsn();
     // The channels note their positions at each barrier.

@@ -58,6 +58,9 @@ final class Alterations {
       enums.put(row.int32("enumtypid"), lsn);
     } else if (catalog == Catalog.NAMESPACE && differ(old, row, "nspname")) {
       schemas.put(row.int32("oid"), lsn);
+    } else if (catalog == Catalog.INHERITS) {
+      // DETACH CONCURRENTLY hides the partition. Its report comes first, so any one counts.
+      relation(row.int32("inhparent"), 1);
     }
   }
 
