@@ -7,13 +7,18 @@ import static tidemark.it.fixture.Replication.eventually;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Problem;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.node.base.postgres.Pipeline;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ReplicaSuitability;
 
 /** The statements that write batches, and what they spare the replica. */
 class WritesTest {
@@ -49,6 +54,27 @@ class WritesTest {
           .containsExactly("1", "5", "2", "3", "4");
       pipeline.close(intoA);
       assertThat(session.texts(PREPARED)).containsExactly(prepared.get(1));
+    }
+  }
+
+  @Test
+  void aLockTableIsAdvisedThatHasRoomForAllTables() throws SQLException {
+    Catalog catalog =
+        Catalog.of(
+            IntStream.rangeClosed(1, 100)
+                .mapToObj(
+                    id ->
+                        new Table(
+                            id, "public", "t" + id, List.of(), List.of(), List.of(), List.of(), 0))
+                .toList());
+    try (Connection connection = Servers.newDatabase().connect()) {
+      Session session = new Session(connection);
+      long thrice = 3 * session.number("SHOW max_locks_per_transaction");
+      assertThat(new ReplicaSuitability(session).advice(catalog, 400)).isEmpty();
+      assertThat(new ReplicaSuitability(session).advice(catalog, 150))
+          .extracting(Problem::hint)
+          .containsExactly(
+              "Raise max_locks_per_transaction to %d, and restart the server.".formatted(thrice));
     }
   }
 
