@@ -3,8 +3,8 @@ package tidemark.core.schema;
 import java.util.List;
 
 /**
- * Something on the source that shows a role only a part of a table. The replica carries neither
- * policies nor grants, so it denies such a role the whole table.
+ * Something on the source that shows a role only a part of a table. Such a role reads it only by
+ * the source's grants and policies.
  *
  * @param exempt the roles whose members it does not limit, by name
  */

@@ -1,5 +1,5 @@
 /**
- * Keeps the source's definitions on every copy, for a promotion after the source is lost: defaults,
+ * Keeps the source's definitions on every copy, for readers and for a promotion: defaults,
  * constraints, views, functions, grants and all else that replication itself does not need.
  *
  * <p>The event trigger prints those that a command has changed, and they travel with its commit.

@@ -130,11 +130,11 @@ BEGIN
       DETAIL = 'The head would take a null element in a shard''s answer for the text NULL.',
       HINT = 'Run SET array_nulls = on.';
   END IF;
+  PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;
   IF EXISTS (
     SELECT FROM tidemark.serving
     WHERE tidemark.holds_here(since, made_in)
       AND (until > moment OR renewed AND until > '-Infinity' AND lease = pg_sequence_last_value('tidemark.lease'))) THEN
-    PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;
     RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.refuse_newer_plan() END;
   END IF;
   IF EXISTS (

@@ -19,15 +19,15 @@ BEGIN
     RETURN true;
   ELSIF kind = 'ROW_SECURITY' THEN
     RAISE 'permission denied for table %, which has row security on the source', name USING ERRCODE = '42501',
-      DETAIL = 'The replica has no policies, and would show every row. Those of a parent, partition or child count too.',
+      DETAIL = 'Only the table''s own view applies its policies. Those of a parent, partition or child count too.',
       HINT = format(
-        'Read it on the source. If %1$I may see every row, run this on the replica: ALTER ROLE %1$I BYPASSRLS',
+        'Read it by its own name. If %1$I may see every row, run this on the replica: ALTER ROLE %1$I BYPASSRLS',
         current_user);
   END IF;
   RAISE 'permission denied for table %, which has grants on columns on the source', name USING ERRCODE = '42501',
-    DETAIL = 'The replica lacks those grants, and would show every column. Those of a parent, partition or child count too.',
+    DETAIL = 'Only the table''s own view applies those grants. Those of a parent, partition or child count too.',
     HINT = format(
-      'Read it on the source. If %I may see every column, grant SELECT on the table there to a role of that name, '
+      'Read it by its own name. If %I may see every column, grant SELECT on the table there to a role of that name, '
       'or to one that it is a member of here.', current_user);
 END $$;
 

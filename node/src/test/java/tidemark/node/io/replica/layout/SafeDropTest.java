@@ -19,14 +19,17 @@ class SafeDropTest {
       for (Path file : files.filter(SafeDropTest::mayRunOnReplica).toList()) {
         Files.readAllLines(file).stream()
             .filter(line -> line.contains("CASCADE") && !line.contains("CREATE EXTENSION"))
-            .map(line -> (line.contains("'REVOKE ALL") ? "a REVOKE in " : "") + file.getFileName())
+            .map(line -> (line.contains("'REVOKE ") ? "a REVOKE in " : "") + file.getFileName())
             .distinct()
             .forEach(found::add);
       }
     }
     assertThat(found)
         .containsExactlyInAnyOrder(
-            "SafeDrop.java", "safe-drop.sql", "a REVOKE in revoke-grants.sql");
+            "SafeDrop.java",
+            "safe-drop.sql",
+            "a REVOKE in revoke-grants.sql",
+            "a REVOKE in followed.sql");
   }
 
   private static boolean mayRunOnReplica(Path file) {
