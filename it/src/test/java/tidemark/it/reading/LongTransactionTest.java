@@ -108,7 +108,8 @@ class LongTransactionTest {
       String pages =
           "SELECT pg_stat_get_xact_blocks_fetched('tidemark_data.channel_pkey'::regclass)";
       int before = Integer.parseInt(value(worker, pages));
-      worker.execute("SELECT tidemark_data.advance(ARRAY['(-7,1,2,2,,,,,,,,,,,,,)'], '{1}', '1s')");
+      worker.execute(
+          "SELECT tidemark_data.advance(ARRAY['(-7,1,2,2,,,,,,,,,,,,,,,,)'], '{1}', '1s')");
       assertThat(Integer.parseInt(value(worker, pages)) - before).isLessThan(20);
     }
   }
