@@ -68,3 +68,9 @@ administrator's leave. A refusal is logged by the source, so it is tried once fo
 stored catalogs are as of `restart_lsn`, and judging those let it take over again beside a new column that it could not print.
 
 `synchronized_standby_slots` is asked for by another thread every 0.1 s while WAL flows, and "no limit" is trusted for 0.2 s. The first commit after ten idle seconds asks by itself.
+
+## What the other tests found with this decoder
+| Test | Fault | Now tested by |
+|---|---|---|
+| `RestartTest` | Without stored catalogs, the scan of a backlog ended in an internal error, and the walsender kept the backlog | `PhysicalDecodingTest.withoutStoredCatalogsABacklogIsScannedAndTakenOver` |
+| `SourceFailoverTest` | With several hosts in the URI, the driver found no primary for a physical login. So `auto` stayed logical, and its try hung at a silent host | `SeveralHostsTest.theLoginForPhysicalDecodingIsTriedAtThePrimary` |

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.postgresql.core.BaseConnection;
 import tidemark.core.Problem;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
@@ -131,10 +132,28 @@ public final class Database {
         : known.withNetworkTimeout(Duration.ZERO);
   }
 
-  /** Only logs in, for a kind of connection that takes no SQL. */
-  public void tryLogin(String purpose, Map<String, String> driverSettings) throws SQLException {
+  /**
+   * Only logs in at the host of that session, for a kind of connection that takes no SQL. The
+   * driver could not ask such a connection whether its host is the primary.
+   */
+  public void tryLoginBeside(Session session, String purpose, Map<String, String> driverSettings)
+      throws SQLException {
+    String address =
+        session
+            .connection()
+            .unwrap(BaseConnection.class)
+            .getQueryExecutor()
+            .getHostSpec()
+            .toString();
+    DatabaseUri host =
+        uri.hasSeveralHosts()
+            ? uri.eachHost().stream()
+                .filter(each -> each.address().equals(address))
+                .findFirst()
+                .orElse(uri)
+            : uri;
     try (Scope scope = new Scope()) {
-      connect(scope, DriverSettings.of(uri, "tidemark " + purpose, driverSettings)).close();
+      logIn(scope, DriverSettings.of(host, "tidemark " + purpose, driverSettings)).close();
     }
   }
 

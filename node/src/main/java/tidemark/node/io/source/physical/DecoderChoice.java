@@ -26,7 +26,7 @@ public record DecoderChoice(String decoder, String reason) {
     }
     boolean auto = chosen == Decoding.AUTO;
     Optional<String> obstacle =
-        auto ? PhysicalRequirements.loginObstacle(source) : Optional.empty();
+        auto ? PhysicalRequirements.loginObstacle(source, session) : Optional.empty();
     if (obstacle.isEmpty()) {
       obstacle =
           PhysicalRequirements.serverObstacle(session)

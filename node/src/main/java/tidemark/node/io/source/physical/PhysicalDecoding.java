@@ -63,7 +63,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
   @Override
   public boolean suits(Database source, Session session) throws SQLException {
     Optional<String> obstacle =
-        isAuto() ? PhysicalRequirements.loginObstacle(source) : Optional.empty();
+        isAuto() ? PhysicalRequirements.loginObstacle(source, session) : Optional.empty();
     if (obstacle.isEmpty()) {
       obstacle = PhysicalRequirements.serverObstacle(session);
     }

@@ -20,9 +20,9 @@ final class PhysicalRequirements {
    * Any role that may decode one database can stream the WAL of all. Only a line for {@code
    * replication} in {@code pg_hba.conf} shows that the administrator means it to.
    */
-  static Optional<String> loginObstacle(Database source) {
+  static Optional<String> loginObstacle(Database source, Session session) {
     try {
-      source.tryLogin("check", AS_STANDBY);
+      source.tryLoginBeside(session, "check", AS_STANDBY);
       return Optional.empty();
     } catch (SQLException e) {
       return Optional.of(
