@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
@@ -91,12 +92,13 @@ class UnreportedHistoryTest {
   /** The first look leaves the backlog to the decoder, unless that would not name the change. */
   @SideBySide
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "ALTER TABLE codes ALTER code TYPE int USING code * 2",
-        "ALTER TABLE codes REPLICA IDENTITY USING INDEX by_code; UPDATE codes SET id = 3 WHERE id = 1"
-      })
-  void inALongBacklogOfThePhysicalDecoder(String unreported) throws SQLException {
+  @CsvSource({
+    "ALTER TABLE codes ALTER code TYPE int USING code * 2, codes, SELECT",
+    "ALTER TABLE codes REPLICA IDENTITY USING INDEX by_code; UPDATE codes SET id = 3 WHERE id = 1, codes, SELECT",
+    "ALTER TABLE postings DETACH PARTITION one CONCURRENTLY, postings, DROP TABLE one"
+  })
+  void inALongBacklogOfThePhysicalDecoder(String unreported, String table, String later)
+      throws SQLException {
     String bulk =
         "INSERT INTO bystander SELECT %d + i, repeat('x', 50000) FROM generate_series(1, 500) i";
     try (Replication replication = replicatePhysically()) {
@@ -105,17 +107,11 @@ class UnreportedHistoryTest {
       assertNeverWrong(
           replication,
           new History("DELETE FROM bystander", "TABLE fees", "SELECT"),
-          new History(
-              "SET event_triggers = off"
-                  + NEXT_QUERY
-                  + "ALTER TABLE postings DETACH PARTITION one CONCURRENTLY",
-              "TABLE postings",
-              "DROP TABLE one"),
           new History(bulk.formatted(0), "SELECT count(*) FROM bystander", bulk.formatted(500)),
           new History(
-              "SET LOCAL event_triggers = off; " + unreported,
-              "SELECT * FROM codes ORDER BY id",
-              "SELECT"));
+              "SET event_triggers = off" + NEXT_QUERY + unreported,
+              "SELECT * FROM " + table + " ORDER BY id",
+              later));
     }
   }
 
