@@ -54,9 +54,9 @@ Its commits say whether a catalog was written, and it now reports each value tha
 Each note also returns whether the source names a synchronous standby. Commits go on unasked for 25 ms after a note that says no. So a source with fewer than 40 commits a second, a synchronous standby or an unlogged sequence still gets a look for each.
 
 ## Backlogs
-A look sees the present catalogs, so DDL anywhere in a backlog had the source decode all of that once more, for the report. Capture stood still meanwhile. On `core` that was half of an 8 s start, and a walsender that was behind never caught up.
-- The physical decoder needs no such search, unless a table has another key, which it does not always name. The start with that backlog fell from 8.2 to 4.0 s.
-- Behind a walsender, the look is extended every 50 ms while nothing changes. It then ends just before the DDL, whose report is among the held events. The search remains for a second DDL in one backlog, and after an outage.
+A look sees the present catalogs, so DDL anywhere in a backlog had the source decode all of that once more, for the report. Capture stood still meanwhile. By reading, that is why `core` took 8 s to start, and why a walsender that was behind fell back further at each DDL.
+- The physical decoder needs no such search, unless a table has another key, which it does not always name. The start with that backlog then took 4.0 s. That is no clean comparison: the 8.2 s were on a quiet machine with ten times the preloaded rows, and other changes lie between.
+- Behind a walsender, the look is extended every 50 ms while nothing changes. It then ends just before the DDL, whose report is among the held events. In a minute of `core` at the full rate there was then none. The search remains for a second DDL in one backlog, and after an outage.
 
 ## Starting
 Sampled on `core` with 500 tables, in seconds: the JVM and the command line 0.9, Jackson and the stored set-up 0.5, taking the queues over 0.55, comparing the cursors 0.3, checking the source 0.55, the first look 0.35, the first batch and its publication 1.0.
@@ -70,6 +70,8 @@ Warming Jackson beside the command line, and reading the cursors in parallel, to
 | Before | 21.5 / 33 | 3.06 |
 | The tripwire; one round trip for the note and one for the look, timed to end at the next flush | 16.3 / 28 | 2.83 |
 | The same without any note, as a trial | 14.0 / 23 | 2.57 |
+
+The last line bounds what the digest gains. Neither it nor the physical decoder's way without a look was measured by itself.
 
 ## Not done
 - **Behind a walsender, a look still reads every sequence:** 0.7 ms for 500, and 3.8 ms for 2,000. No query tells which have moved, and reading them later would reopen [a wrong answer](bugs/promotion-misses-a-setval-of-the-last-second.md).
