@@ -82,7 +82,8 @@ None differed, and the decoder never gave up for DDL. On each release it gave up
 - The regression scripts move a table into `pg_catalog`, whose name `pgoutput` sends as empty. That was their one difference.
 - The cache of layouts was first bounded by its number of entries. Each `TRUNCATE` left a whole layout in it, so 100,000 of them could have filled the heap. It now drops outdated entries whenever it has doubled.
 - The first plan stored the catalogs only once the slot had passed their snapshot. A replicator that is stopped soon after its first sync would have had none.
-- `pgoutput` is no exact oracle for a transaction that is open across a renamed label or a changed composite type: its caches decide which form it prints.
+- `pgoutput` is no exact oracle for a transaction that is open across a renamed label, a changed composite type or a change of the publication: its caches decide what it sends.
+  The test of random DDL met that in its fourth run, since the decoder no longer gave up there. It now locks the table that it publishes.
 - Scripts from the tip of a branch crashed the older test server, and `psql` 15 looped without end in one of them.
 
 ## Not built

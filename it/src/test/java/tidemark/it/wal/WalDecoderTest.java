@@ -135,8 +135,9 @@ class WalDecoderTest {
             "ALTER TABLE keyed ALTER n TYPE int8",
             "ALTER TABLE low REPLICA IDENTITY FULL",
             "ALTER TABLE low REPLICA IDENTITY DEFAULT",
-            "ALTER PUBLICATION everything SET TABLE keyed, whole, low, high, bulk, unpublished",
-            "ALTER PUBLICATION everything SET TABLE keyed, whole, low, high, bulk"));
+            // Without the lock, pgoutput's cache decides about the rows of an open writer.
+            "BEGIN; LOCK unpublished; ALTER PUBLICATION everything SET TABLE keyed, whole, low, high, bulk, unpublished; COMMIT",
+            "BEGIN; LOCK unpublished; ALTER PUBLICATION everything SET TABLE keyed, whole, low, high, bulk; COMMIT"));
 
     followWhileRunning(sessions);
     comparison.catchUp();
@@ -223,6 +224,33 @@ class WalDecoderTest {
           .flatMap(WalEvent.Commit::altered)
           .map(object -> database.value("SELECT " + object.id() + "::regclass"))
           .containsExactly("keyed");
+    }
+  }
+
+  /** So nothing may count on a row that was written before its table was published. */
+  @ParameterizedTest
+  @MethodSource("versions")
+  void pgOutputSendsAnEarlierRowOnlyIfAnotherCommitHasFilledItsCache(Postgres.Version version)
+      throws Exception {
+    start(version);
+    publishBesideAnOpenWriter(10, "SELECT");
+    assertThat(comparison.assertSameAsPgOutput()).isOne();
+    assertThat(comparison.decoded().byCommit().lastEntry().getValue())
+        .as("a row and the commit")
+        .hasSize(2);
+
+    database.execute("ALTER PUBLICATION everything DROP TABLE unpublished");
+    publishBesideAnOpenWriter(20, "INSERT INTO unpublished VALUES (1)");
+    assertThatThrownBy(comparison::assertSameAsPgOutput)
+        .hasMessageContaining("message 0 of the commit");
+    assertThat(comparison.decoded().byCommit().lastEntry().getValue()).hasSize(2);
+  }
+
+  private void publishBesideAnOpenWriter(int id, String meanwhile) throws Exception {
+    try (OpenTransaction open =
+        OpenTransaction.on(database, "BEGIN; INSERT INTO unpublished VALUES (" + id + ")")) {
+      database.execute("ALTER PUBLICATION everything ADD TABLE unpublished", meanwhile);
+      open.execute("INSERT INTO unpublished VALUES (" + (id + 1) + "); COMMIT");
     }
   }
 
