@@ -243,7 +243,7 @@ public final class DefinitionReplay {
     return reserved.unknownTo(body);
   }
 
-  /** These two kinds of items of one object, with quotes around those words. */
+  /** Those of one object, with quotes around these words, and a domain's constraints. */
   public Definitions namesAndStatementsOf(int owner, Set<String> wordsToQuote) {
     List<Definitions.Item> found = new ArrayList<>();
     for (Item item : byOwner.getOrDefault(owner, Set.of())) {
@@ -255,6 +255,9 @@ public final class DefinitionReplay {
             item.list().equals("names")
                 ? Json.read(json, Definitions.Name.class)
                 : Json.read(json, Definitions.Statement.class));
+      } else if (item.list().equals("constraints")
+          && item.fields().path("kind").asText().equals("DOMAIN")) {
+        found.add(Json.read(Json.write(item.fields()), Definitions.Constraint.class));
       }
     }
     return new Definitions(found);

@@ -41,6 +41,10 @@ record ObjectDefinition(Name name, List<Statement> statements) {
   private static final Pattern TRIGGER = Pattern.compile("\n RETURNS (trigger|event_trigger)\n");
   private static final Pattern LITERAL_TYPE =
       Pattern.compile("(?:'::|STYPE = )([\\w\"]+\\.[\\w\"]+)");
+  private static final Pattern OPERATOR = Pattern.compile("(?s)operator .*\\)");
+  private static final Pattern OPERAND = Pattern.compile("([\\w\"]+\\.[\\w\"]+)");
+  private static final Pattern SETTING =
+      Pattern.compile("^the database's setting (\\S+\\.\\S+)(?: for (.*))?$");
   private static final Pattern EXTENSION =
       Pattern.compile("^CREATE EXTENSION IF NOT EXISTS (\\S+) SCHEMA (\\S+)");
 
@@ -55,20 +59,34 @@ record ObjectDefinition(Name name, List<Statement> statements) {
             .filter(each -> first(DROPPED, each.name()).findAny().isEmpty())
             .findFirst();
     if (name.isEmpty()) {
-      return statements.stream()
-          .flatMap(each -> SqlText.find(EXTENSION, each.sql()))
-          .map(found -> extension(found.get(1) + "." + found.get(0)))
-          .toList();
+      return statements.stream().flatMap(ObjectDefinition::ofRest).distinct().toList();
     }
     ObjectDefinition definition = new ObjectDefinition(name.get(), statements);
-    return definition.kind().map(kind -> definition.wanted(kind, isOutdated)).stream().toList();
+    return Stream.concat(
+            definition.kind().map(kind -> definition.wanted(kind, isOutdated)).stream(),
+            items.all(Definitions.Constraint.class).stream()
+                .limit(1)
+                .map(check -> named(Kind.UNCHECKED_DOMAIN, name.get().name(), "")))
+        .toList();
   }
 
-  /** The definitions do not have its OID. */
-  private static WantedObject extension(String name) {
-    return new ObjectDefinition(
-            new Name(name.hashCode(), Name.Namespace.SCHEMA, name, "", ""), List.of())
-        .wanted(Kind.EXTENSION, false);
+  /** For a statement that belongs to no object. */
+  private static Stream<WantedObject> ofRest(Statement statement) {
+    String subject = statement.subject();
+    if (subject.startsWith("cast from ") || OPERATOR.matcher(subject).matches()) {
+      return first(OPERAND, subject).map(type -> named(Kind.OVERLOADED_TYPE, type, ""));
+    }
+    return Stream.concat(
+        SqlText.find(EXTENSION, statement.sql())
+            .map(found -> named(Kind.EXTENSION, found.get(1) + "." + found.get(0), "")),
+        SqlText.find(SETTING, subject)
+            .map(found -> named(Kind.SETTING, found.get(0), SqlText.unquoted(found.get(1)))));
+  }
+
+  /** The definitions have no OID for it. */
+  private static WantedObject named(Kind kind, String name, String role) {
+    Name key = new Name((name + role).hashCode(), Name.Namespace.SCHEMA, name, role, "");
+    return new ObjectDefinition(key, List.of()).wanted(kind, false);
   }
 
   /** Empty for a sequence and a trigger's function, which no reader can use. */

@@ -36,7 +36,15 @@ record WantedObject(
     TYPE,
     TABLE,
     VIEW,
-    ROUTINE
+    ROUTINE,
+    /**
+     * A domain whose constraints are missing. For this and the next two, see {@code doubts.sql}.
+     */
+    UNCHECKED_DOMAIN,
+    /** A type for which the source has a cast or an operator of its own. */
+    OVERLOADED_TYPE,
+    /** A custom setting of the source's database, for its {@code owner} or for all. */
+    SETTING
   }
 
   record ObjectKey(int object, Kind kind) {}

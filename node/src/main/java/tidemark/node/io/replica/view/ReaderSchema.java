@@ -32,6 +32,7 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, "source-roles.sql")
         + Sql.load(ReaderSchema.class, "former-definition.sql")
         + Sql.load(ReaderSchema.class, "followed.sql")
+        + Sql.load(ReaderSchema.class, "doubts.sql")
         + Sql.load(ReaderSchema.class, "row-filter.sql")
         + (onHead ? "" : Sql.load(ReaderSchema.class, "parents.sql"))
         + (onHead ? "" : Sql.load(ReaderSchema.class, "stop-at-ddl.sql"))

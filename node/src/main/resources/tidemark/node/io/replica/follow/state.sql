@@ -6,7 +6,7 @@ SELECT tidemark.lsn(),
     (SELECT concat(count(*), ' ', sum(xmin::text::int8))
      FROM (
        SELECT xmin FROM pg_auth_members UNION ALL SELECT xmin FROM tidemark.source_roles
-       UNION ALL SELECT xmin FROM pg_extension) versions),
+       UNION ALL SELECT xmin FROM pg_extension UNION ALL SELECT xmin FROM pg_db_role_setting WHERE setconfig::text LIKE '%.%=%') versions),
     (SELECT sum(tidemark_data.holder_of(wanted)::int8) FROM tidemark_data.followed WHERE problem IS NOT NULL)),
   EXISTS (SELECT FROM tidemark_data.followed WHERE due_at <= (SELECT tidemark.lsn())),
   EXISTS (SELECT FROM tidemark_data.spent)

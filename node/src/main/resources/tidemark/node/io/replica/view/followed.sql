@@ -433,7 +433,7 @@ BEGIN
   ELSIF (SELECT NOT lanpltrusted FROM pg_language WHERE lanname = f.wanted ->> 'language') THEN
     RAISE 'its language is not trusted';
   END IF;
-  PERFORM tidemark_data.hold_schemas(parts[1:1]), tidemark_data.require_harmless_literals(f.wanted);
+  PERFORM tidemark_data.require_no_doubt(f.wanted), tidemark_data.hold_schemas(parts[1:1]), tidemark_data.require_harmless_literals(f.wanted);
   IF id IS NOT NULL AND holder IS NULL AND f.kind <> 'TYPE' AND f.made_name <> f.wanted ->> 'name'
     AND (CASE f.kind WHEN 'VIEW' THEN tidemark_data.try_lock(id) ELSE true END) THEN
     EXECUTE format('ALTER %s SET SCHEMA %I', tidemark_data.target(f.kind, id), parts[1]);
@@ -574,7 +574,7 @@ BEGIN
   SELECT (each ->> 'object')::int4, each ->> 'kind', each, 0 FROM jsonb_array_elements(objects) each
   ON CONFLICT (object, kind) DO UPDATE SET wanted = excluded.wanted, due_at = 0,
     made = CASE WHEN NOT f.rebinds AND f.kind <> 'TABLE' THEN f.made END
-  WHERE f.wanted IS DISTINCT FROM excluded.wanted;
+  WHERE f.wanted - 'doubt' IS DISTINCT FROM excluded.wanted;
 END $$;
 
 -- For when roles have changed, here or on the source, or what could not be made may have become possible.
@@ -641,6 +641,7 @@ DECLARE
 BEGIN
   PERFORM tidemark_data.release_names(lsn) WHERE tidemark_data.holds_names();
   PERFORM tidemark_data.begin_following();
+  PERFORM tidemark_data.review_doubts(true) WHERE EXISTS (SELECT FROM tidemark_data.followed WHERE problem IS NOT NULL);
   LOOP
     made_names := NULL;
     FOR due IN
@@ -659,6 +660,9 @@ BEGIN
           PERFORM tidemark_data.follow_drop(f);
         ELSIF f.kind = 'SCHEMA' THEN
           PERFORM tidemark_data.follow_schema(f);
+        ELSIF f.kind IN ('UNCHECKED_DOMAIN', 'OVERLOADED_TYPE', 'SETTING') THEN
+          UPDATE tidemark_data.followed SET due_at = NULL WHERE (object, kind) = (f.object, f.kind);
+          CONTINUE;
         ELSIF f.kind = 'EXTENSION' THEN
           PERFORM tidemark_data.follow_extension(f);
         ELSE
@@ -690,7 +694,9 @@ BEGIN
           END IF;
       END;
     END LOOP;
-    EXIT WHEN NOT FOUND;
+    IF NOT FOUND THEN
+      EXIT WHEN NOT tidemark_data.review_doubts(false);
+    END IF;
     is_last_try := made_names IS NULL;
     UPDATE tidemark_data.followed SET due_at = 0
     WHERE problem IS NOT NULL AND due_at IS NULL

@@ -185,7 +185,7 @@ BEGIN
   IF shape IS NULL THEN
     RETURN NULL;
   END IF;
-  PERFORM tidemark_data.require_harmless_literals(wanted);
+  PERFORM tidemark_data.require_no_doubt(wanted), tidemark_data.require_harmless_literals(wanted);
   EXECUTE tidemark_data.filter_definition(filter::regproc::text, shape, limits, wanted, viewer);
   PERFORM tidemark_data.require_sources_objects('FILTER', filter);
   IF EXISTS (
