@@ -371,7 +371,7 @@ DECLARE
 BEGIN
   FOR holder IN
     UPDATE tidemark_data.followed f SET made = NULL, due_at = 0
-    FROM pg_type y JOIN pg_namespace n ON n.oid = typnamespace, parse_ident(type_name) parts
+    FROM pg_type y JOIN pg_namespace n ON n.oid = typnamespace, parse_ident(type_name, false) parts -- It may be an array's.
     WHERE (nspname, typname) = (parts[1]::name, parts[2]::name) AND (type = y.oid OR relation = typrelid AND kind = 'VIEW')
     RETURNING kind, coalesce(type::oid, relation::oid) AS id
   LOOP
