@@ -30,8 +30,9 @@ public final class LedgerMetadataZooKeeper extends ZooKeeperClient {
 
   private LedgerMetadataZooKeeper(String servers, int sessionMillis, ZooKeeperWatcherBase watcher)
       throws IOException {
+    // A dead machine would cost the first session a third of its timeout.
     super(
-        servers,
+        PromptHostProvider.likeliestOf(servers),
         sessionMillis,
         watcher,
         new BoundExponentialBackoffRetryPolicy(0, 0, Integer.MAX_VALUE),
@@ -47,8 +48,13 @@ public final class LedgerMetadataZooKeeper extends ZooKeeperClient {
 
   /** Waits for the first session, which the constructor has begun with a provider of its own. */
   public void connect() throws KeeperException, InterruptedException, ReflectiveOperationException {
-    waitForConnection();
-    HostProvider prompt = new PromptHostProvider(hostProvider, System::nanoTime);
+    try {
+      waitForConnection();
+    } catch (KeeperException e) {
+      PromptHostProvider.forgetLikeliest();
+      throw e;
+    }
+    HostProvider prompt = PromptHostProvider.of(servers);
     prompt.onConnected();
     Field field = ClientCnxn.class.getDeclaredField("hostProvider");
     field.setAccessible(true);

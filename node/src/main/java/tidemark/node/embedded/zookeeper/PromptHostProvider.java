@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -32,6 +33,9 @@ public final class PromptHostProvider implements HostProvider {
   /** A server that is electing a leader, or has been killed, ends a try much sooner than this. */
   private static final long SILENT_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** The server that has last accepted any of this process's clients. */
+  private static volatile String lastAccepting = "";
+
   private final HostProvider servers;
   private final LongSupplier clock;
   private final Set<String> avoided = new HashSet<>();
@@ -49,14 +53,13 @@ public final class PromptHostProvider implements HostProvider {
   public static ZooKeeper connect(
       String connectString, int sessionMillis, Watcher watcher, boolean mayBeReadOnly)
       throws IOException {
-    HostProvider servers =
-        new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses());
-    return new ZooKeeper(
-        connectString,
-        sessionMillis,
-        watcher,
-        mayBeReadOnly,
-        new PromptHostProvider(servers, System::nanoTime));
+    return new ZooKeeper(connectString, sessionMillis, watcher, mayBeReadOnly, of(connectString));
+  }
+
+  static PromptHostProvider of(String connectString) {
+    return new PromptHostProvider(
+        new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses()),
+        System::nanoTime);
   }
 
   @Override
@@ -96,6 +99,16 @@ public final class PromptHostProvider implements HostProvider {
     return server;
   }
 
+  /** Only the server that is known to answer, if that is one of these; otherwise all. */
+  static String likeliestOf(String connectString) {
+    String known = lastAccepting;
+    return List.of(connectString.split(",")).contains(known) ? known : connectString;
+  }
+
+  static void forgetLikeliest() {
+    lastAccepting = "";
+  }
+
   private static String name(InetSocketAddress server) {
     return server.getHostString() + ":" + server.getPort();
   }
@@ -103,6 +116,9 @@ public final class PromptHostProvider implements HostProvider {
   @Override
   public void onConnected() {
     connected = true;
+    if (!tried.isEmpty()) {
+      lastAccepting = tried;
+    }
     servers.onConnected();
   }
 

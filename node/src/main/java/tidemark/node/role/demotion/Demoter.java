@@ -43,7 +43,7 @@ public final class Demoter {
     this.config = config;
     this.self = self;
     this.zooKeeper = zooKeeper;
-    groups = new TimedServers(config).groups();
+    groups = new TimedServers(config).groupsUnder(self);
   }
 
   /** {@code status} is empty until the term has started its work. */

@@ -24,7 +24,11 @@ final class ServerTimer implements AutoCloseable {
 
   private long answeredNanos = System.nanoTime();
 
+  /** A node with a slow link is still quick to itself, and would seem better than all others. */
+  private final boolean onlySilenceCounts;
+
   ServerTimer(String name, TimedServers.Server server) {
+    onlySilenceCounts = TimedServers.isNode(name);
     scope.spawnQuietlyWithRetry("timing " + name, session -> keepAsking(session, server));
   }
 
@@ -55,7 +59,7 @@ final class ServerTimer implements AutoCloseable {
 
   private synchronized void answered(long askedNanos) {
     answeredNanos = System.nanoTime();
-    timer.answeredIn(answeredNanos - askedNanos);
+    timer.answeredIn(onlySilenceCounts ? 0 : answeredNanos - askedNanos);
   }
 
   /** A server that is full or stopping answers only the nodes that happen to be connected. */

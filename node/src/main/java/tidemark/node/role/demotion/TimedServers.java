@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tidemark.core.election.Candidate;
 import tidemark.core.election.NodeComparison;
 import tidemark.node.base.config.Config;
@@ -24,6 +25,7 @@ import tidemark.node.io.source.Source;
 /** The servers that roles need, by the names that the status gives them, and how each is asked. */
 final class TimedServers {
   static final String SOURCE = "the source";
+  private static final String NODE = "node ";
 
   /** More than one packet each way, since a link may lose only the large ones. */
   private static final String ECHO = "x".repeat(8 << 10);
@@ -80,7 +82,11 @@ final class TimedServers {
   }
 
   static String node(String name) {
-    return "node " + name;
+    return NODE + name;
+  }
+
+  static boolean isNode(String server) {
+    return server.startsWith(NODE);
   }
 
   static String copy(String name) {
@@ -94,6 +100,20 @@ final class TimedServers {
   /** Only those with a choice of nodes. */
   List<NodeComparison.Peers> groups() {
     return groups;
+  }
+
+  /** The same as this gate judges them: whether capture reaches another gate does not matter. */
+  List<NodeComparison.Peers> groupsUnder(NodeConfig gate) {
+    return groups.stream()
+        .map(
+            peers ->
+                new NodeComparison.Peers(
+                    peers.role(),
+                    peers.nodes(),
+                    peers.servers().stream()
+                        .filter(name -> !isNode(name) || name.equals(node(gate.name())))
+                        .collect(Collectors.toSet())))
+        .toList();
   }
 
   Server named(String name) {

@@ -47,6 +47,17 @@ class PromptHostProviderTest {
   }
 
   @Test
+  void theServerThatHasAcceptedOneClientIsTheLikeliestForTheNext() {
+    InetSocketAddress accepting = provider.next(0);
+    provider.onConnected();
+    String name = accepting.getHostString() + ":" + accepting.getPort();
+
+    assertThat(PromptHostProvider.likeliestOf("localhost:4," + name)).isEqualTo(name);
+    assertThat(PromptHostProvider.likeliestOf("localhost:4,localhost:5"))
+        .isEqualTo("localhost:4,localhost:5");
+  }
+
+  @Test
   void theLostServerAndASilentOneAreAvoidedUntilNoOtherIsLeft() {
     int lost = nextPort();
     provider.onConnected();

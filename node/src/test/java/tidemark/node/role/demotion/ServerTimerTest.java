@@ -1,0 +1,28 @@
+package tidemark.node.role.demotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.core.election.ResponseTime;
+
+@Timeout(120)
+class ServerTimerTest {
+  private static final ResponseTime TO_ITSELF = new ResponseTime(100_000, 100_000);
+
+  @ParameterizedTest
+  @CsvSource({"copy main, true", "node n1, false"})
+  void slowAnswersCountAgainstANodeUnlessTheyComeFromAnother(String server, boolean counts)
+      throws InterruptedException {
+    try (ServerTimer timer = new ServerTimer(server, scope -> () -> Thread.sleep(30))) {
+      Optional<ResponseTime> time = Optional.empty();
+      for (; time.isEmpty() || time.get().isSilent(); time = timer.responseTime()) {
+        Thread.sleep(100);
+      }
+
+      assertThat(time.get().isFarWorseThan(TO_ITSELF)).isEqualTo(counts);
+    }
+  }
+}
