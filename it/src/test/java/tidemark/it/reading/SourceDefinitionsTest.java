@@ -285,7 +285,12 @@ class SourceDefinitionsTest {
         statement.execute("SET ROLE " + role);
         for (String report : REPORTS) {
           String query = "SELECT array_agg(r::text ORDER BY r::text) FROM (" + report + ") r";
-          answers.add(role + ": " + report + ": " + onceOpen(() -> answer(statement, query)));
+          answers.add(
+              role
+                  + ": "
+                  + report
+                  + ": "
+                  + onceOpen(() -> String.valueOf(answer(statement, query))));
         }
       }
     }
