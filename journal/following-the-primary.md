@@ -16,4 +16,6 @@ Only the last was built.
 Some twenty places connect to the source. So the watch acts below them all: it closes the sockets to that host, also those that are still connecting, and reorders the hosts for the driver.
 The driver's own memory of which host is a standby lasts 10 s, and is turned off. `PrimaryChoice` vouches for nothing; capture checks the WAL of whichever server it gets.
 
+In one run on four overloaded cores, the old primary was left 1 s after the promotion, and the worst lag was 6.1 s. Patroni itself was not run; `check` knows it by the name of its session.
+
 Commands have no watch, and still wait `connect_timeout` for a silent first host.

@@ -30,6 +30,19 @@ Heads are compared in the same way by the time of a commit (`HeadCommitTimes`). 
 - The simulation moved a healthy head after 3.7 s: the start of an action was never recorded.
 - A head that had been left lost its timings with its session, so the status did not name it. The scenario found that.
 
+- Capture also times the gate's node, to find a cut between the two. With a real narrow link on the node that had both roles, that node was the quickest to reach *itself*, and so kept capture.
+  Between nodes only silence counts now.
+
+## Measured
+The worst lag, in one run each. Before, each but the apply node's was measured to grow until the fault was mended.
+
+| Fault | In the small scenario | In [network namespaces](two-of-three.md#measured) |
+|---|---|---|
+| The active head's disk takes 300 ms a sync | | 1.6 s |
+| The gate is cut off from the copies; from the heads | 7.2 s | 5.4 s, and no read refused |
+| An apply node is cut off from its copy | 5.9 s | |
+| Capture has a narrow link | 8.4 s | **34 s,** at 2 Mbit/s on four overloaded cores. The demotion took 17 s, and the takeover 14 s |
+
 ## Not covered
 Links to the bookies are not timed, so a capture that loses only those keeps its role. Nodes are not compared during the initial sync. A link that is too narrow but queues
 for less than 20 ms is not noticed. In the simulation only gates are demoted, and only for silence.

@@ -45,3 +45,20 @@ ZooKeeper's own reconfiguration would spare the restarts, but every node reads i
 
 A node that stopped gave up its roles and its ZooKeeper server in the same instant. The successors then lost their connection amid the takeover, and began again. Now it resigns first, and
 waits until the status shows the gate moving under the others. A first limit of 2.5 s for that was too short on busy cores.
+
+## Measured
+Three nodes with all roles, TLS, 40 channels, two heads and four copies, each machine in a network namespace, on a shared host. A dead node is silent. One run each; none of about 9,600 reads was wrong.
+
+| Fault | Transfers a second | Before | Worst lag | No answer |
+|---|---|---|---|---|
+| Power cut of all for 5 s, and one node stays off | 1,500 | Until it boots | 15.5 s | 15.4 s |
+| A restart beside a dead node, before the fix below | 1,500 | The same | 27 s | 0.2 s |
+| The same after it, twice, on four overloaded cores | 300 | | 21 s; 31 s | 0.4 s |
+
+The goal of 15 s after the node is up was missed in one of those two. The scenario, whose dead node refuses connections, had hidden two delays that only a silent one causes:
+
+- A starting bookie makes several ZooKeeper sessions, and each could wait 7 s for the dead machine. It was up 18 and 24 s after its node. They now begin with the server that
+  has accepted the node's own session, and it took 10 s. A first fix in `PromptHostProvider` did nothing, since BookKeeper makes its first session without that.
+- In the second run, frames were acknowledged again only about when the dead bookie's registration expired, 20 s after ZooKeeper had its quorum back. That was not traced. Nor was why the restarted bookie was still catching up 45 s after its start.
+
+In the small scenario, on four busy cores, a rolling restart cost 6 and 13 s of lag before the present handover, and a replacement 29 s. Readers waited under 0.4 s.
