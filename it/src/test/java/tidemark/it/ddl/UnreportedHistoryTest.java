@@ -284,16 +284,19 @@ class UnreportedHistoryTest {
         replication.run().restart();
         eventually(() -> assertThat(lines(replication, "reached their cap")).isPositive());
         insertMegabytes(source, 20, 40);
-        String isNoted =
-            "SELECT FROM pg_sequences WHERE sequencename = 'commit_limit' AND last_value >= "
-                + replication.sourceLsn().bits();
-        insertMegabytes(source, 40, 41);
-        eventually(() -> assertThat(source.rows(isNoted)).isNotEmpty());
+        // The second extension of the look also holds for the keepalives below the first.
+        for (int extension = 0; extension < 2; extension++) {
+          String isNoted =
+              "SELECT FROM pg_sequences WHERE sequencename = 'commit_limit' AND last_value >= "
+                  + replication.sourceLsn().bits();
+          insertMegabytes(source, 40 + extension, 41 + extension);
+          eventually(() -> assertThat(source.rows(isNoted)).isNotEmpty());
+        }
 
         source.execute(
             "BEGIN; SET LOCAL event_triggers = %b; %s; COMMIT".formatted(isReported, DOUBLE_FEES));
         committed = replication.sourceLsn();
-        insertMegabytes(source, 41, 61);
+        insertMegabytes(source, 42, 62);
       }
       replication.catchUp();
       replication.awaitOpen();

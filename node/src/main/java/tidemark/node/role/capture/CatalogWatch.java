@@ -266,6 +266,7 @@ final class CatalogWatch {
    */
   private void lookAhead(SourceLook look, CommitNoter noter) throws SQLException {
     lookedNanos = System.nanoTime();
+    Lsn settled = look.settle(settledWal, lookedNanos); // Or a keepalive would call for a look.
     SequenceLook.Result now = look.take();
     noter.saw(now.flushed(), look.notedCommits());
     if (now.flushed().bits() - extensibleUpTo.bits() < LEAST_EXTENSION_BYTES) {
@@ -275,7 +276,7 @@ final class CatalogWatch {
     if (judgedVersions.equals(Optional.of(versions)) && sequenceMarker.accepts(now)) {
       extensibleUpTo = now.flushed();
       noter.passOn(
-          new Look(extensibleUpTo, now.snapshot()::sees, look.hasScanned(), Lsn.ZERO, Set.of()),
+          new Look(extensibleUpTo, now.snapshot()::sees, look.hasScanned(), settled, Set.of()),
           false);
     } else {
       extensibleUpTo = Lsn.ZERO;
