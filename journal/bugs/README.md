@@ -6,9 +6,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Wrong answer | [A carried view, function or policy can mean something else on the replica](a-carried-definition-can-mean-something-else.md) |
 | Wrong answer | [A revert can splice two histories into one replication stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
-| Security | [A member of `pg_read_all_data` on the replica can read staged rows of a table with row security](a-reader-of-all-data-sees-staged-rows.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
@@ -20,8 +20,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A copy that capture missed on its return needs an operator, if it must be rebuilt before it has caught up](a-copy-that-capture-missed-on-its-return-needs-an-operator.md) |
 | Stop | [A few readers of a table with many partitions fill the replica's lock table](readers-of-a-parent-fill-the-lock-table.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
-| Stop | [A node that has lost its queues takes its own old sessions for another Tidemark](a-node-takes-its-own-old-sessions-for-another-tidemark.md) |
-| Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
@@ -39,7 +37,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
 | Stop | [If the chosen copy dies during a promotion, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
 | Stop | [`pg_upgrade` refuses every copy and head](pg-upgrade-refuses-a-replica.md) |
-| Stop | [`run` exits if it starts on a full disk](run-exits-if-it-starts-on-a-full-disk.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
@@ -337,6 +334,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A function in `public` ran as the source's superuser](a-function-in-public-ran-as-the-sources-superuser.md) |
 | Security | [A grant on a parent or a view led to a table that lacked its trigger](grant-on-a-parent-or-view-bypassed-a-missing-trigger.md) |
 | Security | [A head sent the shards' password in clear though told not to](head-sent-the-password-in-clear.md) |
+| Security | [A member of `pg_read_all_data` on the replica can read staged rows of a table with row security](a-reader-of-all-data-sees-staged-rows.md) |
 | Security | [A migration undid a `REVOKE` on a replica with default privileges](default-privileges-undid-a-revoke.md) |
 | Security | [A mistyped connection string showed its password, or named a local database](a-mistyped-connection-string-showed-its-password.md) |
 | Security | [A note could be read from another role's sequence, with the installer's rights](a-note-could-be-read-from-a-strangers-sequence.md) |
@@ -414,7 +412,6 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
 | Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
-| Stop | [`wait` took a source that the physical decoder reads for a restored one](wait-took-the-physical-decoder-for-a-restore.md) |
 | Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
 | Stop | [A bookie leaked ZooKeeper sessions during an outage](a-bookie-leaked-zookeeper-sessions.md) |
 | Stop | [A bookie never started again once ZooKeeper had lost its data](bookies-refused-a-new-zookeeper.md) |
@@ -442,6 +439,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A moved row that was lost before a schema change was awaited for ever](lost-moved-row-before-a-schema-change-is-awaited-for-ever.md) |
 | Stop | [A node and a first copy that returned empty left the other copies and the heads behind](a-fresh-start-left-the-other-copies-behind.md) |
 | Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
+| Stop | [A node that has lost its queues takes its own old sessions for another Tidemark](a-node-takes-its-own-old-sessions-for-another-tidemark.md) |
+| Stop | [A node that is cut off from the databases alone keeps its role](node-cut-off-from-its-databases-keeps-its-role.md) |
 | Stop | [A node with an old data directory stood still until someone removed it](node-with-an-old-data-directory-stood-still.md) |
 | Stop | [A plain role that was a superuser for a while has lost its views](role-that-was-a-superuser-has-lost-its-views.md) |
 | Stop | [A planned promotion gave up on nodes that were still starting](a-planned-promotion-gave-up-on-nodes-that-were-starting.md) |
@@ -483,6 +482,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A table whose key's index had another collation than its column stayed closed](key-with-another-collation-stays-closed.md) |
 | Stop | [A table with a virtual column stayed closed if its key had another equality than its column](key-with-its-own-equality-beside-a-virtual-column.md) |
 | Stop | [A transaction with very many savepoints made capture start over for ever](many-savepoints-make-capture-start-over.md) |
+| Stop | [A type that was made anew and looked unchanged closed its tables for good](a-type-that-came-back-closed-its-tables-for-good.md) |
 | Stop | [A user who took two names held up the whole site](a-second-name-held-up-the-site.md) |
 | Stop | [A user's function that never returned held up a promotion behind the fence](endless-function-holds-up-a-promotion.md) |
 | Stop | [A user's `REFRESH MATERIALIZED VIEW` was taken for a restore](a-refresh-was-taken-for-a-restore.md) |
@@ -541,6 +541,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Rows that raise a notice hung the initial sync](notices-hung-the-initial-sync.md) |
 | Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
 | Stop | [`run` exited if it started while a database had no room](run-exited-if-it-started-beside-a-full-server.md) |
+| Stop | [`run` exits if it starts on a full disk](run-exits-if-it-starts-on-a-full-disk.md) |
 | Stop | [`run` refused a new site whose name sorts first](run-refused-a-new-site-that-sorts-first.md) |
 | Stop | [Shards rebuilt each other in turn, if keys of large rows were updated](shards-rebuild-each-other-in-turn.md) |
 | Stop | [Shards that wait for closed tables stopped for good when a type was replaced](waiting-shards-stopped-at-a-replaced-type.md) |
@@ -551,6 +552,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Two captures at once could lower a note on the source](two-captures-could-lower-a-note.md) |
 | Stop | [Under a pause, nothing recovered from a lost slot and lost queues](a-pause-refused-the-only-way-out.md) |
 | Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
+| Stop | [`wait` took a source that the physical decoder reads for a restored one](wait-took-the-physical-decoder-for-a-restore.md) |
 | Stop | [With a plain role, a rebuild from the source failed for good on a newer table](rebuild-with-a-plain-role-failed-on-a-newer-table.md) |
 | Stop | [With a plain role, `check` and `resync --all` failed if a schema got its first table after `tidemark grants`](plain-role-is-refused-a-schema-with-its-first-table.md) |
 | Stop | [With a plain role, the first start was refused if a table was created after `tidemark grants`](first-start-with-a-plain-role-refuses-a-newer-table.md) |
@@ -616,9 +618,14 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [A rebuild from the source failed if a table was dropped just after its snapshot](rebuild-failed-on-a-table-dropped-after-its-snapshot.md) |
 | Stall | [A rebuild that computed for long was taken to hang, at every try](rebuild-that-computed-for-long-was-ended-at-every-try.md) |
 | Stall | [A replica that restarted together with a single node refused readers until its whole backlog was applied](replica-that-restarts-with-a-single-node-stays-closed.md) |
+| Stall | [A restarted server stayed closed while its rebuild waited](a-server-stayed-closed-while-its-rebuild-waited.md) |
+| Stall | [A resumed head vouched for no copy](a-resumed-head-vouched-for-no-copy.md) |
+| Stall | [A rolling restart stalled for a bookie in limbo](a-rolling-restart-stalled-for-a-bookie-in-limbo.md) |
 | Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
 | Stall | [A server that admitted no one stopped apply after some schema changes](a-full-server-stopped-apply-after-some-schema-changes.md) |
 | Stall | [A shard was filled alone again, to spare one whose copies lacked a row](a-shard-was-spared-for-a-peer-that-lacked-the-same-row.md) |
+| Stall | [A silent former primary delayed every connection](a-silent-former-primary-delayed-every-connection.md) |
+| Stall | [A slow head starved publishing](a-slow-head-starved-publishing.md) |
 | Stall | [A spare copy was rebuilt for a row that a slow copy had yet to hand over](a-spare-was-rebuilt-for-a-row-that-a-slow-copy-still-had.md) |
 | Stall | [A table that one shard had changed refused while another shard was stalled](changed-table-refuses-while-another-shard-is-stalled.md) |
 | Stall | [A table whose column was widened refused readers for as long as its site waited](widened-table-refuses-at-a-site-that-waits.md) |
@@ -656,6 +663,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A promotion enforced a foreign key whose triggers were disabled, and did not say so](promotion-enforced-a-disabled-foreign-key-silently.md) |
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
+| Status | [A replaced capture left a false alarm](a-replaced-capture-left-a-false-alarm.md) |
 | Status | [A replica that had moved was taken for a clone while it was being rebuilt](a-moved-replica-was-taken-for-a-clone-during-its-rebuild.md) |
 | Status | [A resync dropped a user's index on the storage](resync-drops-a-users-index.md) |
 | Status | [A resync dropped a user's index that called a function of the user's](a-resync-drops-some-indexes-of-users.md) |
