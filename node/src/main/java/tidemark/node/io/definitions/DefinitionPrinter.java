@@ -101,7 +101,8 @@ public record DefinitionPrinter(Session source, long maxBytes) {
 
   /** The definitions in a report of the event trigger, in the form of a reading. */
   static ObjectNode bodyOf(SchemaChange.Redefined report) {
-    ObjectNode body = Json.read(report.body(), ObjectNode.class);
+    String json = report.body().replace(String.valueOf(Table.SUBSTITUTE), "\\u001a");
+    ObjectNode body = Json.read(json, ObjectNode.class);
     Iterator<String> printed = report.printed().iterator();
     for (JsonNode each : body.path("statements")) {
       ObjectNode statement = (ObjectNode) each;
