@@ -45,13 +45,14 @@ Also the rest of a stream that has had 16 rollbacks of written rows, and whateve
 | **Tags outside the LSNs, given out by each worker** | Only workers and views change | A tagged row costs readers a little for good |
 
 ## Measured
-One run each. The machine has 32 cores and was shared: its load is given, and the figures for staging are from quiet ones. So these are upper bounds,
-and no comparison of p99.
+One run each. The machine has 32 cores and was shared: its load is given, and the figures for staging are from quiet ones. So only the quiet run
+compares p99.
 
 | 5 million rows under the bank's load | Load | Worst lag | Staging alone | p99 while open |
 |---|---|---|---|---|
 | `scenario batch --variant commit` | 89 | **0.52 s**; 98.6% of the changes were written early | 5.4 to 6.0 s | 360 ms in the worst second |
 | `bench --source postgres --set decoding=physical --batch 5000000` | 84 | **1.09 s**; the source's own commits had a p99 of 0.73 s | 8.7, 9.0 s | 660 ms |
+| The same on the quiet machine, where it was open for 37 s | Quiet | **1.07 s**, at its end, when the source's own commits had a p99 of 0.83 s | 8.7, 9.0 s | 176 ms; 108 and 110 with staging |
 | The same on `core` | 72 | 16.6 s. The replica was seconds behind throughout, and a channel that is behind writes nothing early | Not measured | 5.7 s |
 | `core` at 5,000 transactions a second, with 2.5 million rows | 65 | 1.5 s, in one spike while it was open, perhaps at DDL. The channels kept up | Not measured | 1.3 s |
 | The bank with the walsender's rows | 78 | 18.9 s, of which 15 s until it was queued | 26 to 46 s | 18 s |
@@ -90,3 +91,6 @@ reads all its retained versions. One more column of the foreign tables would men
 ## Not done
 A new capture [still decodes and queues the transaction again](bugs/large-transaction-is-decoded-again-after-a-failover.md). A stream is not adopted if it commits
 with fewer changes in chunks than the orphan has, nor after a change of decoder, which is an abort to the workers.
+
+By reading, an index that is created just after a rollback is built on rows that are yet to be revoked. If its expression fails on one, the index can be left out.
+The full-size `rollbacks` and `spares` scenarios, 50 million rows, and the times of readers during a batch were not measured.
