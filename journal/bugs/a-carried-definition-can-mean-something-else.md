@@ -14,4 +14,4 @@ Casts and operators could be carried. A domain's check could not, since it would
 
 **How to avoid it.** Give the replica's roles the source's settings and memberships. Compare such a report on both servers once.
 
-**Test.** `SourceDefinitionsTest.whatWouldMeanSomethingElseIsNotCarried`, for what is fixed. The rest has no case yet.
+**Test.** `SourceDefinitionsTest.whatWouldMeanSomethingElseIsNotCarried`, for what is fixed. For the rest, `carried_function_catches_a_check_that_is_missing` in [it/known-issues](../../it/known-issues), expected to fail.
