@@ -24,6 +24,10 @@ Start here.
 | [channel-groups](channel-groups.md) | Groups of channels with their own connections; the size of a backlog's batches; what progress rows cost |
 | [writing-before-the-gate](writing-before-the-gate.md) | Writing a batch while the queues flush it, publishing in one commit, and each stage's age |
 | [statements](statements.md) | The statements that write a batch, and how they are sent |
+| [collecting](collecting.md) | When undo tables are vacuumed and tables analyzed |
+| [what-ddl-and-a-start-cost](what-ddl-and-a-start-cost.md) | Why a small migration decides the p99 of `core`; the first start; a rewrite |
+| [physical-rows-into-frames](physical-rows-into-frames.md) | How the physical decoder supplies the rows, and what that costs |
+| [early-figures](early-figures.md) | All measurements from before the first release |
 | [in-step](in-step.md) | How far one channel may apply ahead of the slowest |
 | [large-transactions](large-transactions.md) | Where a large transaction's changes wait until it commits |
 | [early-writes](early-writes.md) | Writing a large transaction while it is open, hidden and revocable |

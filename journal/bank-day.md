@@ -56,7 +56,7 @@ One run each, on 16 cores of a machine with a load average of 90 to 200, so only
 
 Both had `--set-replica max_wal_size=4GB`. **In these short runs, queueing made the worst lag worse.** In the second, the old code found its gap
 after a minute, and did not need to queue. We chose queueing for the long day, where one stall is set against twenty minutes of slow answers and spikes,
-and that has to be judged by [the whole day](../docs/performance.md#readers). The rewrite that held its lock for 3.9 s had to copy the backlog from the one just before it,
+and that has to be judged by [the whole day](early-figures.md#readers). The rewrite that held its lock for 3.9 s had to copy the backlog from the one just before it,
 so there are now 10 s between two rewrites; that was not measured again.
 
 The first short day (`--time 0.5 --seconds 330 --hold 150`, with the batch) was the worst run: lag reached 52 s, the joins hung as above and had

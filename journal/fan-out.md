@@ -29,4 +29,4 @@ The function now plans with the head's work priced 400 times as high.
 
 ## What it costs
 One more view for each table and shard on a head. The reader has to write the second step of the aggregate. Joins are still made on the
-head. The figures are in [performance](../docs/performance.md#readers).
+head. The figures are in [performance](early-figures.md#readers).

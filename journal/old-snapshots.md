@@ -28,7 +28,7 @@ The uniqueness check was what remained after the others were fixed: apply took 6
 
 The last two rows are one run each of `bench --phases lag --seconds 150 --readers 180,2,2 --hold 120`, on 13 cores of a busy machine. The fillfactor
 only decides where a row goes that has to move anyway. It is lowered for tables that are mostly updated, and only in proportion to how far their dead versions
-have already bloated them. Results for the full ten minutes, on a quiet machine, are in [performance](../docs/performance.md#readers).
+have already bloated them. Results for the full ten minutes, on a quiet machine, are in [performance](early-figures.md#readers).
 
 ## A bound that the planner believes
 | `_tm_to` is compared with | Estimate for a join of 80,000 rows | Uses undo's index |

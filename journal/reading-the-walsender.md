@@ -97,7 +97,7 @@ second stream of every large transaction, kept in step with the first. [The patc
 Not built: binary values, which saved 7% on a backlog; and calling the decoder in SQL every few milliseconds, which costs half as much for each row but
 starts each time at the slot's `restart_lsn`. A backlog is [read in that way](catching-up.md).
 
-So **the goal of 50 ms is missed:** it was met in one trial, and in none of [the final runs](../docs/performance.md#lag), which had 74 to 673 ms.
+So **the goal of 50 ms is missed:** it was met in one trial, and in none of [the final runs](early-figures.md#lag), which had 74 to 673 ms.
 
 ## Across a network
 At first the pacing applied only to a source on the same machine, and that hid how much the figures rested on it. With the source in a network namespace, p99 at the bank's load was
@@ -114,7 +114,7 @@ Two virtual machines then turned out to be 1.0 to 1.2 ms apart, just beyond that
 
 We had guessed that a real network would combine the packets by itself. It does not, and pacing works there too, on two conditions: the window must cover the round trip, and the reader must stay
 behind for as long as the window takes to fill. So the window now carries 50 MB/s or more, the reader stays behind by the window's size at 13 MB/s, and the limit is 20 ms. Where
-`net.core.rmem_max` would cut the window down there is no pacing, since a socket cannot go back to sizing its own buffer. [The results](../docs/performance.md#physical-and-logical-decoding) are of the whole path.
+`net.core.rmem_max` would cut the window down there is no pacing, since a socket cannot go back to sizing its own buffer. [The results](early-figures.md#physical-and-logical-decoding) are of the whole path.
 
 **The reflection into the JDK stays.** Without `TCP_MAXSEG` the window has to be large enough not to stick. In a namespace, one run each, p99 was 74 ms as it is, 821 ms with 64 kB and 12 ms behind, and
 299 ms with 128 kB and 25 ms. The walsender is at its limit there, so single runs prove little, but neither was as good.

@@ -52,7 +52,7 @@ Each line is a single run. The whole command was then run twice on one machine, 
 
 **The goal of twice the subscription's speed is met in only one of three pairs** (1.51, 1.34, 2.75). Both times, the first sync on a machine
 that had just started took twice as long as the next. The fast run here also followed the writing of its source, so that is not the
-cause. It is probably [the virtual machine's untouched memory](../docs/performance.md#the-initial-sync). Tidemark always runs first, so the subscription has never been timed on a fresh machine.
+cause. It is probably [the virtual machine's untouched memory](early-figures.md#the-initial-sync). Tidemark always runs first, so the subscription has never been timed on a fresh machine.
 Two more runs, on another machine that had been up for hours, took 39.3 and 35.1 s for rows, indexes and analysis. A time limit cut off the
 subscription's turn in both, so they give no ratio.
 
