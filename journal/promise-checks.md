@@ -3,9 +3,70 @@
 [docs/promises.md](../docs/promises.md) has the method and the latest results. These are the earlier runs, the newest first. Each section is true of the commits
 that it names, and so is what it calls open.
 
+## What the passes on `4b1b84a2` and `85d8c47a` found
+
+[The manual](../docs/promises.md#results) has their figures. These three findings were each seen once. None is fixed, or has a case in `it/known-issues` yet.
+
+### A spare copy that stalled
+
+`cluster` on `85d8c47a`; promises 1 and 54. The last fault was at 16:57:11, amid the batch of a million rows, and that round had ended calm. Pressure was above 90% at 16:58 and at 17:03.
+The node `n2` applied only the copy `main/0/1`.
+
+| Time | |
+|---|---|
+| 16:59:17, 17:00:40 | `n2`: "channel 0: blocked by a lock held by pid 71264 (tidemark collect, user postgres)" |
+| 16:59:42 | The check kills a `verify` that has run for 120 s |
+| 17:00:45 | `n2`: **"channel 0 cannot go on: No value present"**, with no stack trace |
+| 17:00:51 | The site has caught up on the other copy. The status says `following` |
+| 17:01:12 | The last `verify` begins |
+| 17:01:49 | The copy is taken from `n2`, and built from its peer in 24 s. That fits the 60 s after which this check has a copy given up |
+| 17:03:14 | `verify` calls all 169 tables `incomplete`: "the copy is stalled at 0/224C4B5F, and has not reached 0/253C80C0". It names no difference |
+
+The message is that of an empty `Optional` in a turn of `ApplyConnection`. Reading the code did not show which one. The warning is repeated once a minute while a failure lasts, and was not,
+so the channel did not go on failing in this way. That it caused the stall is likely from the times, and not proved. The stalled copy's rows were discarded without a comparison.
+Whether a server without a peer would recover is not known. The next step is to log the stack of such an exception.
+
+### A schema change behind an index build
+
+`single --decoding physical` on `4b1b84a2`; promise 8. A commit on an idle source showed after 13.0 s. At 16:24:09 `run` logged that a schema change of `bank.indexed` was blocked by the session
+`tidemark index`, and 7.4 s later it terminated that session as it would a reader. The `cluster` pass logged such a wait too, and broke nothing by it.
+
+### A `setval` after the last promoted commit
+
+`cluster` on `85d8c47a`; promise 74. The last promoted commit has the time 17:05:12.734. The check called `setval` between 12.758 and 12.883, and killed the source at 13.042.
+The promoted sequence went on from below that value. No row had taken it.
+
+[The manual](../docs/promotion.md#sequences) promises a `setval` only if it came before a promoted commit. The check demands it in any case, and gives capture about 0.15 s, whatever `--slack` is.
+So the check asks for more than the manual. It was not changed, and the breach counts.
+
+## On `8d57c05e`
+
+**In these passes, none of 120,681 reads was wrong or went backward, no published commit was lost, and everything caught up by itself.**
+Three of the 79 promises were broken, each by a known issue.
+
+On `8d57c05e`, on 32 cores (AMD EPYC) that other work overloaded. So the time limits were doubled (`--slack 2`); all else is the default.
+*Pressure* is the share of time in which a task waited for a processor.
+
+| Pass | Minutes | Pressure | Transactions | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|---|
+| `single` | 15 | 72% | 58,710 | 36,260 | 37 | 0 | 12, 22, 43 |
+| `cluster` | 20 | 69% | 78,409 | 84,421 | 40 | 0 | 12, 43 |
+
+| Broken | By |
+|---|---|
+| 12. A table that exists is never denied | [A server with an empty or old disk](bugs/server-denies-a-name-that-exists.md), in 172 errors. None came in a transaction in which `consistent_lsn()` had answered |
+| 22. A restarted server answers within 5 s | [A replica that lost power together with `run`](bugs/restarted-machine-stays-closed-while-the-source-is-down.md) took 19 s |
+| 43. No statement waits on the source | [An index build waited for a sync or `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md), for up to 35 s |
+
+At the usual limits, there are two more misses: 5.7 s for 22 after a power loss of the whole cluster, and 17.7 s where 32 allows 10, behind a backlog at 92% pressure.
+
+- **Held:** 1 to 11, 13 to 18, 20, 21, 23 to 28, 30, 32, 33, 35 to 37, 39, 42, 44, 46 to 48, 50 to 54, 56, 57, 59, 60, 65 and 74.
+- **Not exercised:** 19, 29, 31, 34, 38, 40, 41, 45, 49, 58, 62, 66 and 72, most of which need another timetable. No table was missing when the source was lost, so 57 had no choice to show.
+- **Left to the project's own tests:** 55, 61, 63, 64, 67 to 71, 73 and 75 to 79.
+
 ## When sites began to wait by default
 
-These passes came before [the two that the manual reports](../docs/promises.md#results). Every site waited. The machine was overloaded, so the time limits were
+These passes came before the two on `8d57c05e`. Every site waited. The machine was overloaded, so the time limits were
 tripled on `234c5a01`, where a round also had 240 s to catch up (but for the short pass), and doubled for the seeds, which were cut to 7 minutes.
 
 | Commit | Pass | Pressure | Reads | Faults | Wrong | Broken |

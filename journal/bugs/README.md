@@ -501,6 +501,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [After the first site had been promoted, `run` did not start, and the other site was not fed](run-did-not-start-after-a-drill-on-the-first-site.md) |
 | Stop | [After unseen DDL and a `TRUNCATE`, a kill could leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
 | Stop | [An altered view blocked an upgrade](an-altered-view-blocked-an-upgrade.md) |
+| Stop | [An array of a user's type closed its table for good](an-array-of-a-users-type-closed-its-table.md) |
 | Stop | [An empty table that was closed held a waiting site until the queues were half full](empty-closed-table-held-a-waiting-site-for-good.md) |
 | Stop | [An error from a user's function stopped a promotion behind the fence](users-error-stopped-a-promotion-behind-the-fence.md) |
 | Stop | [An event trigger that logs DDL in a table made a planned promotion fail](ddl-audit-trigger-made-a-planned-promotion-fail.md) |
