@@ -603,6 +603,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [A commit with `NOTIFY` that waited for a synchronous standby held up all tables](notify-that-waited-for-a-standby-held-up-capture.md) |
 | Stall | [A copy closed a table for want of a moved row, while it only had to wait for its peer](copy-closed-a-table-while-it-waited-for-its-peer.md) |
 | Stall | [A copy that got a late moved row just after its peer was rebuilt](copy-that-got-a-late-row-second-was-rebuilt.md) |
+| Stall | [A definition was not carried if its name was freed at once](a-name-that-was-freed-at-once-stayed-empty.md) |
 | Stall | [A frozen gate held a site's only head for a minute](frozen-gate-held-the-only-head-for-a-minute.md) |
 | Stall | [A head stayed on a copy that lacked a table, though the spare copy had it](head-stayed-on-a-copy-that-lacked-a-table.md) |
 | Stall | [A head that fell silent in a schema change was not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
