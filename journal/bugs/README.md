@@ -537,6 +537,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [`promote --source-lost --replica` read another release's layout](promotion-read-another-layout.md) |
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
 | Stop | [`promote --source-lost` gave up on nodes that were still starting](promotion-gave-up-on-nodes-that-were-starting.md) |
+| Stop | [Publishing a change to many tables ran out of locks](publishing-released-names-twice.md) |
 | Stop | [Raising `queue.copies` from 1 to 3 stopped capture](raising-the-copies-of-the-queues-stopped-capture.md) |
 | Stop | [Readers of a head could take all connections of a copy](readers-take-the-connections-of-a-copy.md) |
 | Stop | [Rows that raise a notice hung the initial sync](notices-hung-the-initial-sync.md) |

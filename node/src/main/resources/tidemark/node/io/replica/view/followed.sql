@@ -639,7 +639,10 @@ DECLARE
   is_ahead bool;
   given_up int4[] := ARRAY[]::int4[];
 BEGIN
-  PERFORM tidemark_data.release_names(lsn) WHERE tidemark_data.holds_names();
+  -- One call takes a transaction's whole share of the lock table, and publishing may have made it.
+  PERFORM tidemark_data.release_names(lsn)
+  WHERE tidemark_data.holds_names()
+    AND current_setting('tidemark.released_names', true) IS DISTINCT FROM concat(pg_current_xact_id_if_assigned(), ' ', lsn);
   PERFORM tidemark_data.begin_following();
   PERFORM tidemark_data.review_doubts(true) WHERE EXISTS (SELECT FROM tidemark_data.followed WHERE problem IS NOT NULL);
   LOOP

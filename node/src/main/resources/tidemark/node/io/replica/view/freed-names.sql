@@ -24,6 +24,7 @@ CREATE FUNCTION tidemark_data.release_names(lsn int8) RETURNS void LANGUAGE plpg
 DECLARE
   due record;
 BEGIN
+  PERFORM set_config('tidemark.released_names', concat(pg_current_xact_id_if_assigned(), ' ', lsn), true); -- For follow().
   PERFORM tidemark_data.lift_covers(lsn);
   FOR due IN SELECT view, format('%I.%I', nspname, relname) AS name FROM tidemark_data.freed_names WHERE since <= lsn
     -- A drop takes four locks.
