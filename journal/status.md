@@ -1,13 +1,14 @@
 # Status
 
-What is met, missed and not attempted since the first release, `c980b8b9`. [The index of bugs](bugs/README.md) has 626 fixed, 61 open and 5 unavoidable.
+What is met, missed and not attempted since the first release, `c980b8b9`. [The index of bugs](bugs/README.md) has 629 fixed, 61 open and 5 unavoidable.
 
 ## Do first
 1. **End the new wrong answer:** carry casts and operators, and deny whatever may still [mean something else](bugs/a-carried-definition-can-mean-something-else.md). Memberships of roles do not follow either.
 2. **Make `auto` the default.** Logical decoding cannot keep up with `core`. Still missing: the whole suite with `TIDEMARK_LAB_DECODING=auto`, 20 clean minutes of the fuzzer, and a rule for unknown minor releases.
 3. **Trace [seed 7300026](experiments/fuzz-findings/seed-7300026.log):** after a range and a composite type swap names, a site waits for good with `type "t6" already exists`. It has no entry or case.
-4. [What DDL and a start cost](what-ddl-and-a-start-cost.md), which decides `core`'s p99 and a fifth of each drain. Then capture's ordering thread.
-5. One job that fills tables from a snapshot, for rewrites and resyncs.
+4. **Trace "channel 0 cannot go on: No value present".** In the promise check it stopped a spare copy, which was then rebuilt by itself. It had just waited for the collector. A guess: `CatalogVersions.sweep` deleted the last catalog that was shown, while views were deferred.
+5. [What DDL and a start cost](what-ddl-and-a-start-cost.md), which decides `core`'s p99 and a fifth of each drain. Then capture's ordering thread.
+6. One job that fills tables from a snapshot, for rewrites and resyncs.
 
 ## No known lost row or wrong answer
 | Goal | State |
@@ -119,7 +120,12 @@ A join on a table with row security cannot use its indexes.
 Switchover, growth, the proofs on separate machines, and the new order of the manual. `core` and `node` grew by another 14,000 lines.
 
 ## What was run
-RUNS
+| What | On | Result |
+|---|---|---|
+| `.ci/run`, on an overloaded machine | `a927e014` | **Failed** in 4 of 1,419 integration tests; the linters and all other tests passed. Two were bugs, [of locks](bugs/publishing-released-names-twice.md) and [of a poll](bugs/a-name-that-was-freed-at-once-stayed-empty.md), and are fixed. `BenchTest` and the scenario `queue-last-witness` missed their own preconditions at a load average of about 200, and are unchanged |
+| The integration tests again | `1899389b` | THIRD |
+| The cases of the open bugs | Before those two fixes | 78 of 78 as expected |
+| [The promise check](../docs/promises.md), with doubled time limits | `4b1b84a2`, `85d8c47a` | No wrong read of 107,074, and no loss. Promises 12, 22 and 43 break as known. **1, 8, 54 and 74 broke anew,** and have [no entry or case](promise-checks.md) |
 
 Each new mechanism was attacked once by someone who had not written it. That found the wrong answers in carried definitions, a false report of lost WAL, and a crash in the search of a backlog. The handling of failures and
 the collector were **only read,** and nobody attacked the grouping of one transaction's drops. No fix was attacked in turn.
