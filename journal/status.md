@@ -59,16 +59,16 @@ What is met, missed and not attempted since the first release, `c980b8b9`. [The 
 | p50 1.5 ms to the frame | 1.0 at the bank's load; 2.3 to 2.8 †. Not measured on 2,000 tables |
 | [No round trip](one-way.md) | **Met** for the physical decoder above 40 commits a second. **Missed** for logical: one of 0.3 ms, which is no watermark of the gate |
 | A start in 2.5 s on `core` | **Missed:** 5.1 s physical, 8.0 logical |
-| Logical: p99 100 ms on `bank` | See the performance page |
+| Logical: p99 100 ms on `bank` | **Missed:** 205 to 613 ms in three runs, and **no better than the old code's** 103 to 511 |
 | The source's rate; logical backlogs; rows of `CREATE TABLE AS`; a frame encoded once | Not attempted |
 
 ### Apply
 | Goal | State |
 |---|---|
-| `bank` 10 / 25 ms on 2.3 cores | **Missed:** 15 / 31 ms physical, on 4.1 cores with the checker's 0.7 |
-| `core` p99 50 ms on 6 cores | **Missed** from PostgreSQL: p50 41 ms and p99 1.2 s, on 7.7 cores; logical falls 5 to 12 s behind. From the generator, which has no DDL: 16 / 43 ms † |
+| `bank` 10 / 25 ms on 2.3 cores | **Missed:** 19 / 46 ms physical by the worst of three runs, on 4.4 cores with the checker's 0.7 |
+| `core` p99 50 ms on 6 cores | **Missed** from PostgreSQL: p50 41 ms and p99 1.1 s by the worst of three, on 7.7 cores; logical 10 to 18 s. From the generator, which has no DDL: 16 / 43 ms † |
 | 2,000 tables: 100 ms, 1 GB | 55 ms and 0.8 to 1.03 GB from the generator †. Not run from PostgreSQL |
-| Twice a standby's drain | **Missed:** 538,000 rows/s for 10 million of `bank`, and 213,000 on `core`. From the queues alone 911,000, where WAL insertion is the limit |
+| Twice a standby's drain | **Missed:** 0.89 times on `bank` and 0.66 on `core`, by the worst of three short drains. Longer ones gave 538,000 rows/s for 10 million of `bank`, and 213,000 on `core`. From the queues alone 911,000, where WAL insertion is the limit |
 | Four times the load | p99 98 ms on `bank` from the generator, but for 10 s †. `core` was not run |
 | 2,000 updates beside a large value | [**Missed:**](bugs/an-update-copies-its-rows-large-values.md) 2.6 s † |
 | First start 15 s, restart 5 s | **Missed:** 18 to 29 s, and 5.4 to 5.8 s † |
