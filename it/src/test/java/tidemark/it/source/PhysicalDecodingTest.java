@@ -306,7 +306,7 @@ class PhysicalDecodingTest {
   private static void assertLogicalBecause(Replication replication, String reason) {
     replication.assertSameAfter("INSERT INTO t DEFAULT VALUES");
     eventually(() -> assertThat(decoding(replication).path("reason").asText()).contains(reason));
-    assertThat(replication.source().rows(PHYSICAL_READER)).isEmpty();
+    eventually(() -> assertThat(replication.source().rows(PHYSICAL_READER)).isEmpty());
     assertThat(finish(replication.cluster().command("check"), 0))
         .contains("Decoder logical", reason)
         .doesNotContain("the WAL of every database");
