@@ -5,6 +5,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.SQLException;
+import tidemark.core.ProblemException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -434,13 +435,19 @@ class UnreportedHistoryTest {
       assertSoftly(
           softly -> {
             for (int i = 0; i < all.length; i++) {
-              String refusal = Replication.refusal(replica, all[i].query());
-              List<String> answer =
-                  refusal.isEmpty() ? replica.rows(all[i].query()) : List.of(refusal);
-              softly.assertThat(answer).as(all[i].query()).isIn(List.of("40001"), expected.get(i));
+              softly.assertThat(rowsOrSqlState(replica, all[i].query())).as(all[i].query()).isIn(List.of("40001"), expected.get(i));
             }
           });
     }
     replication.catchUp();
+  }
+
+  /** Asks only once, since the replica may begin to refuse at any moment. */
+  private static List<String> rowsOrSqlState(Database replica, String query) {
+    try {
+      return replica.rows(query);
+    } catch (ProblemException refused) {
+      return List.of(((SQLException) refused.getCause()).getSQLState());
+    }
   }
 }
