@@ -5,7 +5,6 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.SQLException;
-import tidemark.core.ProblemException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
@@ -435,7 +435,10 @@ class UnreportedHistoryTest {
       assertSoftly(
           softly -> {
             for (int i = 0; i < all.length; i++) {
-              softly.assertThat(rowsOrSqlState(replica, all[i].query())).as(all[i].query()).isIn(List.of("40001"), expected.get(i));
+              softly
+                  .assertThat(rowsOrSqlState(replica, all[i].query()))
+                  .as(all[i].query())
+                  .isIn(List.of("40001"), expected.get(i));
             }
           });
     }

@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""Runs one bench, and prints a short line for each replicator.
+
+    run.py LABEL [OPTION OF ./tidemark bench]...
+
+TIMELINE=1 adds each second's worst lag. LIMIT is the seconds after which the bench is stopped.
+"""
+import json
+import os
+import subprocess
+import sys
+from typing import Any
+
+Report = dict[str, Any]
+
+
+def cores(phase: Report) -> str:
+    return " ".join(f"{role[:4]}={cost['cores']:.1f}" for role, cost in phase["roles"].items() if cost["cores"] >= 0.3)
+
+
+def lag(phase: Report) -> str:
+    line = (f"{phase['achieved_rows_per_second'] / 1000:.0f}k p50 {phase['p50_ms']:.1f} p99 {phase['p99_ms']:.0f}"
+            f" max {phase['max_ms']:.0f} >1s {phase['seconds_above_1s']} commit99 {phase.get('commit_p99_ms', 0):.0f}"
+            f" {cores(phase)}")
+    if "batch" in phase:
+        line += f" open99 {phase['batch']['p99_while_open_ms']:.0f}"
+    if "following_again_seconds" in phase:
+        line += f" again {phase['following_again_seconds']}"
+    return line
+
+
+def drain(phase: Report) -> str:
+    return (f"{phase['rows'] / 1e6:.1f}M {phase['rows_per_second'] / 1000:.0f}k/s {phase['seconds']:.1f}s"
+            f" start {phase['start_seconds']:.1f} {cores(phase)}")
+
+
+def describe(result: Report) -> str:
+    parts = [f"bad {result['violations']}/{result['reads_checked']} ref {result['reads_refused']}"]
+    if result.get("lag"):
+        parts.append(lag(result["lag"]))
+    parts += [f"{name} {drain(result[name])}" for name in ("drain", "queued") if result.get(name)]
+    parts += [f"{name} {json.dumps(result[name])[:300]}" for name in ("decode", "source", "copy") if result.get(name)]
+    return " |".join(parts)
+
+
+def main(label: str, options: list[str]) -> None:
+    bench = subprocess.run(["timeout", os.environ.get("LIMIT", "600"), "./tidemark", "bench", "--json", *options],
+                           capture_output=True, text=True)
+    last = bench.stdout.rstrip().rpartition("\n")[2]
+    if not last.startswith("{"):
+        print(label, "FAILED", bench.returncode, bench.stderr[-400:])
+        return
+    report = json.loads(last)
+    for name, result in report["results"].items():
+        print(label, name[:4], "seed", report["setup"]["seed"], describe(result))
+        if os.environ.get("TIMELINE") and name == "tidemark" and result.get("lag"):
+            print(*(round(second["max_ms"]) for second in result["lag"]["timeline"]))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], sys.argv[2:])
