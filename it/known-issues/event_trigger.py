@@ -54,7 +54,7 @@ def ask_between(rig, first, query, later):
 
 
 @expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"and the replica \[\]")
-@case(rig=lambda: Rig(source={"binaries": release("18")}))
+@case(rig=lambda: Rig(source={"binaries": release("18")}, config=LOGICAL))
 def partition_comes_and_goes_unreported(rig):
     """Nothing is left of it in the catalogs when capture looks."""
     rig.follow("""CREATE TABLE postings (id int PRIMARY KEY) PARTITION BY LIST (id);
@@ -64,7 +64,7 @@ def partition_comes_and_goes_unreported(rig):
 
 
 @expected_to_fail("ddl-that-the-look-at-the-catalogs-misses", fails_with=r"and the replica \[\(1, 5\)\]")
-@case(rig=lambda: Rig(source={"binaries": release("18")}, config='on-closed-table = "continue"'))
+@case(rig=lambda: Rig(source={"binaries": release("18")}, config=LOGICAL + 'on-closed-table = "continue"'))
 def unreported_rewrite_is_hidden_by_a_reported_one(rig):
     """The second rewrite accounts for the table's new file."""
     rig.follow("CREATE TABLE fees (id int PRIMARY KEY, amount int); INSERT INTO fees VALUES (1, 5)")

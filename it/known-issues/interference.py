@@ -54,7 +54,7 @@ def table_locked_before_its_statement(rig):
 
 
 @expected_to_fail("open-alter-type-holds-up-all-tables", fails_with="waits for the lock")
-@case()
+@case(config=LOGICAL)
 def open_alter_type_stops_all_tables(rig):
     """The walsender waits for an open ALTER TYPE of a composite, and no table is replicated until it ends."""
     rig.follow("CREATE TYPE price AS (amount numeric, currency text); CREATE TABLE a (id int PRIMARY KEY, p price)")

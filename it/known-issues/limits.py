@@ -94,7 +94,7 @@ def restarted_site_stays_closed_while_capture_is_down(rig):
 
 
 @expected_to_fail("large-transaction-is-decoded-again-after-a-failover", fails_with="decoded .* again")
-@case(source={"binaries": release("18")})
+@case(source={"binaries": release("18")}, config=LOGICAL)
 def large_transaction_is_decoded_again_after_a_failover(rig):
     """Capture restarts while a large transaction is open. Later commits wait until the source has decoded all of it again."""
     def decoded():

@@ -9,6 +9,7 @@ from rig import *
 Case = collections.namedtuple("Case", "body rig options")
 Bug = collections.namedtuple("Bug", "entry fails_with race")
 CASES, BUGS = {}, {}
+LOGICAL = 'decoding = "logical"\n'  # The configuration of a case that needs the source's walsender.
 
 
 def case(rig=Rig, **options):

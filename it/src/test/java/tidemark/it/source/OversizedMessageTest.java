@@ -41,8 +41,9 @@ class OversizedMessageTest {
       END $$
       """;
 
-  @Test
-  void aMessageIsDroppedAndARowClosesItsTable() {
+  @ParameterizedTest
+  @ValueSource(strings = {"logical", "physical"})
+  void aMessageIsDroppedAndARowClosesItsTable(String decoding) {
     // A server of its own: others' slots would have to decode all this too.
     try (Postgres server = Postgres.start(Map.of("fsync", "off"))) {
       Database source = server.createDatabase("source");
@@ -51,11 +52,14 @@ class OversizedMessageTest {
           Replication.between(
               source,
               Servers.newDatabase(),
-              node -> Replication.continuing(node.jvmOption(HEAP)))) {
+              node -> Replication.continuing(node.jvmOption(HEAP).set("decoding", decoding)))) {
         replication.catchUp();
         assertClosed(replication, "copied", "A row takes 80 MB");
         source.execute("UPDATE copied SET v = 'short'");
         sendAHugeMessageIntoABacklog(replication);
+        if (decoding.equals("logical")) {
+          assertThat(replication.run().log()).contains("decoding a backlog");
+        }
         sendHugeMessages(replication);
         sendALargeLogicalMessage(replication);
         sendHugeRows(replication);
@@ -88,7 +92,6 @@ class OversizedMessageTest {
             "INSERT INTO bystander DEFAULT VALUES");
     replication.run().restart();
     assertGoesOn(replication);
-    assertThat(replication.run().log()).contains("decoding a backlog");
   }
 
   /** Tidemark's own logical messages can be large too, and must not be dropped. */

@@ -297,6 +297,18 @@ class PhysicalDecodingTest {
             "ALTER TABLE t ADD seen pg_snapshot", "INSERT INTO t (seen) VALUES ('10:20:')");
         assertLogicalBecause(replication, "In table public.t, the type pg_snapshot has no printer");
 
+        // Only the try that finds the type in the stored catalogs has streamed any WAL.
+        source.execute("ALTER SYSTEM SET log_replication_commands = on", "SELECT pg_reload_conf()");
+        replication.run().kill();
+        int loggedBySource = server.log().length();
+        int logged = replication.run().log().length();
+        replication.run().restart();
+        eventually(
+            () -> assertThat(replication.run().log().substring(logged)).contains("has no printer"));
+        assertThat(server.log().substring(loggedBySource))
+            .contains("command: START_REPLICATION SLOT")
+            .doesNotContain("command: START_" + PHYSICAL_COMMAND);
+
         replication.assertSameAfter("ALTER TABLE t DROP seen");
         awaitPhysical(replication);
       }

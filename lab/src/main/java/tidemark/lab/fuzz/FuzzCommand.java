@@ -58,6 +58,12 @@ public final class FuzzCommand implements Callable<Integer> {
   private boolean changeExclude;
 
   @Option(
+      names = "--backlogs",
+      description =
+          "Keep Tidemark down for each run of statements, so that it meets them as a backlog.")
+  private boolean backlogs;
+
+  @Option(
       names = "--continue",
       description = "Let the site go on past closed tables, so that readers meet them.")
   private boolean siteContinues;
@@ -137,7 +143,7 @@ public final class FuzzCommand implements Callable<Integer> {
       play(
           roundSeed,
           runner ->
-              new RandomWorkload(runner, roundSeed, changeExclude)
+              new RandomWorkload(runner, roundSeed, changeExclude, backlogs)
                   .run(
                       versions,
                       Site.Layout.of(shards, copies),
@@ -173,6 +179,9 @@ public final class FuzzCommand implements Callable<Integer> {
         round.play(runner);
         System.out.printf(
             "Seed %d: no finding in %d steps.%n", roundSeed, runner.statementLog().size());
+        runner
+            .decoderGiveUps()
+            .forEach((why, n) -> System.out.printf("%6d left to the walsender: %s%n", n, why));
       } catch (FindingException finding) {
         report(roundSeed, finding, runner);
       } catch (CorruptSourceException e) {

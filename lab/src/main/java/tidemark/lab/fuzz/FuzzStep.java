@@ -60,7 +60,10 @@ sealed interface FuzzStep {
     /** Cancels the statement that the numbered session is waiting in. */
     CANCEL,
     KILL_SESSION,
+    /** Kills Tidemark, if it runs, and starts it again. */
     KILL_TIDEMARK,
+    /** Kills Tidemark, and leaves it down until {@code kill_tidemark}. */
+    BEGIN_BACKLOG,
     KILL_TIDEMARK_CONNECTIONS,
     CRASH_SOURCE,
     /** Crashes the numbered server of the replica. */

@@ -46,10 +46,12 @@ final class RandomWorkload {
   private final int percentDdl;
   private final Set<Integer> withSavepoint = new HashSet<>();
   private final boolean changesExclude;
+  private final boolean makesBacklogs;
   private int replicaServers;
   private int excludeChanges;
 
-  RandomWorkload(StepRunner runner, long seed, boolean changesExclude) {
+  RandomWorkload(StepRunner runner, long seed, boolean changesExclude, boolean makesBacklogs) {
+    this.makesBacklogs = makesBacklogs;
     this.changesExclude = changesExclude;
     this.runner = runner;
     random = new RandomChoices(seed);
@@ -85,8 +87,14 @@ final class RandomWorkload {
       changeExclude();
     }
     while (runner.statementLog().size() < steps && timeLeft.getAsBoolean()) {
+      if (makesBacklogs) {
+        control(Action.BEGIN_BACKLOG, "");
+      }
       for (int i = 20 + random.below(120); i > 0; i--) {
         step();
+      }
+      if (runner.isInBacklog()) {
+        control(Action.KILL_TIDEMARK, "");
       }
       endTransactionsAndSettle();
       if (random.percent(30)) {
@@ -153,14 +161,14 @@ final class RandomWorkload {
     int roll = random.below(1000);
     if (roll < 3) {
       kill();
-    } else if (roll < 4) {
+    } else if (roll < 4 && !runner.isInBacklog()) {
       List<Table> tables = source().committedSchema().tablesThat(table -> !table.partitioned());
       if (!tables.isEmpty()) {
         control(Action.RESYNC, random.pick(tables).name().replace("\"", ""));
       }
     } else if (roll < 8) {
       control(Action.KILL_SESSION, random.pick(SESSIONS).toString());
-    } else if (roll < 30) {
+    } else if (roll < 30 && !runner.isInBacklog()) {
       control(Action.CATCH_UP, "");
     } else if (roll < 33) {
       boolean idle =

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.lab.fuzz.FindingException.Kind;
@@ -34,6 +36,9 @@ final class StepRunner implements AutoCloseable {
   private static final Map<String, String> SMALL_SERVER =
       Map.of("shared_buffers", "32MB", "fsync", "off", "jit", "off");
 
+  private static final Pattern GIVING_UP =
+      Pattern.compile("(?:the walsender takes over at \\S+|decoder cannot take over:) (.*)");
+
   private final Optional<Path> launcher;
   private final Duration timeout;
   private final FuzzCounts counts;
@@ -49,6 +54,7 @@ final class StepRunner implements AutoCloseable {
   private ReplicaReader reader;
   private boolean installing = true;
   private boolean siteWaits;
+  private boolean isDown;
 
   StepRunner(Optional<Path> launcher, Duration timeout, boolean readsOnly, FuzzCounts counts) {
     this.launcher = launcher;
@@ -87,7 +93,10 @@ final class StepRunner implements AutoCloseable {
       case VERIFY -> verify();
       case CANCEL -> driver.cancel(Integer.parseInt(argument));
       case KILL_SESSION -> driver.kill(Integer.parseInt(argument));
-      case KILL_TIDEMARK -> tidemark.nodes().forEach(ChildProcess::restart);
+      case KILL_TIDEMARK, BEGIN_BACKLOG -> {
+        isDown = action == FuzzStep.Action.BEGIN_BACKLOG;
+        tidemark.nodes().forEach(isDown ? ChildProcess::kill : ChildProcess::restart);
+      }
       case KILL_TIDEMARK_CONNECTIONS -> driver.killTidemarksConnections();
       case CRASH_SOURCE -> {
         crash(sourceServer);
@@ -147,7 +156,7 @@ final class StepRunner implements AutoCloseable {
   private void checkBackground() {
     if (tidemark != null) {
       backgroundReaders.checkAgainst(history);
-      if (!tidemark.nodes().stream().allMatch(ChildProcess::isAlive)) {
+      if (!isDown && !tidemark.nodes().stream().allMatch(ChildProcess::isAlive)) {
         throw new FindingException(Kind.REPLICA_STOPPED, "Tidemark has exited");
       }
     }
@@ -318,6 +327,22 @@ final class StepRunner implements AutoCloseable {
           checkBackground();
           return condition.getAsBoolean();
         });
+  }
+
+  boolean isInBacklog() {
+    return isDown;
+  }
+
+  /** How often the physical decoder has given up for each reason, with numbers left out. */
+  Map<String, Long> decoderGiveUps() {
+    return Optional.ofNullable(tidemark).stream()
+        .flatMap(cluster -> cluster.nodes().stream())
+        .flatMap(node -> GIVING_UP.matcher(node.log()).results())
+        .collect(
+            Collectors.groupingBy(
+                line -> line.group(1).replaceAll("[^ ]*[0-9][^ ]*", "*"),
+                TreeMap::new,
+                Collectors.counting()));
   }
 
   SourceDriver source() {

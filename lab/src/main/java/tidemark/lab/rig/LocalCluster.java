@@ -29,7 +29,7 @@ import tidemark.node.role.DataDir;
 public final class LocalCluster implements AutoCloseable {
   private static final String MAIN_CLASS = Tidemark.class.getName();
 
-  /** Set to "physical", it switches every cluster of the tests and the lab to that decoder. */
+  /** Sets {@code decoding} for every cluster of the tests and the lab. */
   private static final String DECODING_VARIABLE = "TIDEMARK_LAB_DECODING";
 
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);

@@ -240,13 +240,15 @@ public final class DataDir implements AutoCloseable {
   /** The addresses and tables of the last {@code run} there, with default settings otherwise. */
   public static Config readLastRun(Path path) {
     try {
-      readFormat(path);
+      boolean outdated = isOutdated(path);
       Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
+      // The first release recorded "logical" also when that was only its default.
+      boolean isChosen = !outdated || run.decoding() == Decoding.PHYSICAL;
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
       return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
           .withSites(run.sites())
-          .withDecoding(Optional.ofNullable(run.decoding()).orElse(Decoding.LOGICAL))
+          .withDecoding(isChosen && run.decoding() != null ? run.decoding() : Decoding.AUTO)
           .withSelection(run.selection())
           .withTls(Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
           .withMembers(List.of(member(path, run.port())));

@@ -109,7 +109,7 @@ public final class ConfigFile {
     // journal/bugs/physical-decoders-rows-are-published-unaudited.md.
     Decoding decoding =
         root.get("decoding", value -> Decoding.parse(TomlSection.text(value)))
-            .orElse(Decoding.LOGICAL);
+            .orElse(Decoding.AUTO);
     Duration flushInterval = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
     int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);

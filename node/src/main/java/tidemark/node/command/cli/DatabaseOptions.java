@@ -33,7 +33,7 @@ final class DatabaseOptions {
       names = "--decoding",
       paramLabel = "MODE",
       description =
-          "logical (default); physical: decode the source's WAL in Tidemark; auto: physical where the source allows it.")
+          "logical: the source decodes its WAL; physical: Tidemark does; auto (default): physical where the source allows it.")
   private Optional<Decoding> decoding = Optional.empty();
 
   @Mixin private TablePatterns tables;

@@ -26,12 +26,8 @@ public record DecoderChoice(String decoder, String reason) {
     }
     boolean auto = chosen == Decoding.AUTO;
     Optional<String> obstacle =
-        auto ? PhysicalRequirements.loginObstacle(source, session) : Optional.empty();
-    if (obstacle.isEmpty()) {
-      obstacle =
-          PhysicalRequirements.serverObstacle(session)
-              .or(() -> PhysicalRequirements.streamObstacle(source));
-    }
+        PhysicalRequirements.obstacle(source, session, chosen)
+            .or(() -> PhysicalRequirements.streamObstacle(source));
     if (obstacle.isPresent()) {
       return new DecoderChoice(DecoderStatus.LOGICAL, obstacle.get());
     }

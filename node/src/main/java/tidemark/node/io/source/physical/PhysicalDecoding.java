@@ -62,11 +62,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
 
   @Override
   public boolean suits(Database source, Session session) throws SQLException {
-    Optional<String> obstacle =
-        isAuto() ? PhysicalRequirements.loginObstacle(source, session) : Optional.empty();
-    if (obstacle.isEmpty()) {
-      obstacle = PhysicalRequirements.serverObstacle(session);
-    }
+    Optional<String> obstacle = PhysicalRequirements.obstacle(source, session, chosen);
     ruleOut(obstacle);
     return obstacle.isEmpty();
   }

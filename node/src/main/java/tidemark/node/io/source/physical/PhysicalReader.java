@@ -196,6 +196,9 @@ final class PhysicalReader {
   /** Also has the source flush its WAL up to their snapshot, which both decoders have to reach. */
   private void readCatalogs() throws SQLException, InterruptedException {
     CatalogSnapshot snapshot = readCatalogsWhenUnlocked();
+    if (hasToCheckTypes) {
+      requirePrinters(CatalogReader.follow(snapshot).committed()); // Before any WAL is streamed.
+    }
     try {
       session.call(FORCE_WAL_FLUSH, snapshot.readAt().toString());
     } catch (SQLException e) {

@@ -4,7 +4,9 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tidemark.core.handover.CheckedReleases;
 import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.node.base.config.Decoding;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -16,11 +18,24 @@ final class PhysicalRequirements {
 
   private PhysicalRequirements() {}
 
+  /** What rules the decoder out for this server, whatever its tables. */
+  static Optional<String> obstacle(Database source, Session session, Decoding chosen)
+      throws SQLException {
+    boolean auto = chosen == Decoding.AUTO;
+    Optional<String> obstacle = auto ? loginObstacle(source, session) : Optional.empty();
+    if (obstacle.isEmpty()) {
+      obstacle = serverObstacle(session);
+    }
+    return obstacle.isEmpty() && auto
+        ? CheckedReleases.obstacle(Integer.parseInt(session.text("SHOW server_version_num")))
+        : obstacle;
+  }
+
   /**
    * Any role that may decode one database can stream the WAL of all. Only a line for {@code
    * replication} in {@code pg_hba.conf} shows that the administrator means it to.
    */
-  static Optional<String> loginObstacle(Database source, Session session) {
+  private static Optional<String> loginObstacle(Database source, Session session) {
     try {
       source.tryLoginBeside(session, "check", AS_STANDBY);
       return Optional.empty();
@@ -31,7 +46,7 @@ final class PhysicalRequirements {
     }
   }
 
-  static Optional<String> serverObstacle(Session session) throws SQLException {
+  private static Optional<String> serverObstacle(Session session) throws SQLException {
     try {
       SlotAdvancer.checkPossible(session);
       CatalogReader.checkServer(session);
