@@ -5,7 +5,8 @@ that it names, and so is what it calls open.
 
 ## What the passes on `4b1b84a2` and `85d8c47a` found
 
-[The manual](../docs/promises.md#results) has their figures. These three findings were each seen once. None is fixed, or has a case in `it/known-issues` yet.
+[The manual](../docs/promises.md#results) has their figures. These three findings were each seen once. The first two have since been traced and fixed: [the stall](bugs/a-spare-copy-swept-what-its-deferred-views-needed.md) and
+[the index build](bugs/a-schema-change-waited-for-our-own-index-build.md).
 
 ### A spare copy that stalled
 
@@ -37,7 +38,7 @@ Whether a server without a peer would recover is not known. The next step is to 
 The promoted sequence went on from below that value. No row had taken it.
 
 [The manual](../docs/promotion.md#sequences) promises a `setval` only if it came before a promoted commit. The check demands it in any case, and gives capture about 0.15 s, whatever `--slack` is.
-So the check asks for more than the manual. It was not changed, and the breach counts.
+So the check asks for more than the manual. The breach counts for that pass. No replica can know of a `setval` that never left the source, so the check now demands it only if the commit after it was promoted.
 
 ## On `8d57c05e`
 

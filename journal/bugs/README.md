@@ -476,6 +476,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A slow link to the bookies stopped the queues for good](a-slow-link-to-the-bookies-stopped-the-queues.md) |
 | Stop | [A source that a promotion had stopped was not found among several hosts](stopped-source-was-not-found-among-several-hosts.md) |
 | Stop | [A spare copy kept the former state from being promoted](a-spare-copy-kept-a-former-state-from-being-promoted.md) |
+| Stop | [A spare copy swept what its deferred views needed](a-spare-copy-swept-what-its-deferred-views-needed.md) |
 | Stop | [A spare copy that froze during its rebuild stopped the site](frozen-copy-in-a-rebuild-stops-the-site.md) |
 | Stop | [A spare copy whose disk hung during its rebuild stopped the site](copy-whose-disk-hangs-in-a-rebuild-stops-the-site.md) |
 | Stop | [A table stayed closed if only a virtual column named a user's collation](a-virtual-columns-collation-is-not-followed.md) |
@@ -624,6 +625,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [A restarted server stayed closed while its rebuild waited](a-server-stayed-closed-while-its-rebuild-waited.md) |
 | Stall | [A resumed head vouched for no copy](a-resumed-head-vouched-for-no-copy.md) |
 | Stall | [A rolling restart stalled for a bookie in limbo](a-rolling-restart-stalled-for-a-bookie-in-limbo.md) |
+| Stall | [A schema change waited for Tidemark's own index build](a-schema-change-waited-for-our-own-index-build.md) |
 | Stall | [A schema change, and every table, waited for a vacuum against wraparound](schema-change-waits-for-a-wraparound-vacuum.md) |
 | Stall | [A server that admitted no one stopped apply after some schema changes](a-full-server-stopped-apply-after-some-schema-changes.md) |
 | Stall | [A shard was filled alone again, to spare one whose copies lacked a row](a-shard-was-spared-for-a-peer-that-lacked-the-same-row.md) |

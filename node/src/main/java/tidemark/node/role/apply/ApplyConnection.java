@@ -10,6 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
@@ -35,6 +38,7 @@ import tidemark.node.role.apply.write.ReplicaBackends;
 
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
 final class ApplyConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplyConnection.class);
   private static final long SLOW_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Activity(List<AssignedChannel> channels, long sinceNanos, boolean reading) {}
@@ -331,6 +335,11 @@ final class ApplyConnection {
       channel.setProblem(kind, Retry.reason(cause));
       channel.restAfterFailure(System.nanoTime());
       warn(channel, " cannot go on: ", kind, Retry.reason(cause));
+      if (cause instanceof RuntimeException
+          && !(cause instanceof ProblemException)
+          && problemLog.isDue(cause.toString())) {
+        LOG.warn("this is a bug in Tidemark", cause);
+      }
     }
   }
 

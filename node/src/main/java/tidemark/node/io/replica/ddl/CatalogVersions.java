@@ -288,8 +288,19 @@ public final class CatalogVersions {
    * LastWholeRows}, and deletes the catalogs that were replaced at or below {@code forgotten}.
    * Until then they are needed to rebuild lost queues. The oldest catalog that stays is one that is
    * stored whole.
+   *
+   * <p>It stops before a change that the views do not show yet. A copy that is behind its head can
+   * be {@linkplain ViewDeferral deferring} views at an LSN that the site has long published.
    */
   public void sweep(Lsn retired, Lsn forgotten) throws SQLException {
+    long shown =
+        session.number(
+            "SELECT least(min(lsn) - 1, ?) FROM tidemark_data.catalog WHERE NOT shown",
+            retired.bits());
+    sweepShown(new Lsn(shown), forgotten);
+  }
+
+  private void sweepShown(Lsn retired, Lsn forgotten) throws SQLException {
     String due = "revert <> '' AND lsn <= " + retired.bits();
     String replaced =
         "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d AND catalog <> '' AND advanced = 0)"

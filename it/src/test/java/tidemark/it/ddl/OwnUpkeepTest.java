@@ -1,0 +1,94 @@
+package tidemark.it.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+
+/** What Tidemark does in the background on a copy never stops a schema change. */
+class OwnUpkeepTest {
+  private static Replication replication;
+
+  @BeforeAll
+  static void start() {
+    replication =
+        Replication.between(
+            Servers.newDatabase(),
+            Servers.newDatabase(),
+            cluster -> cluster.set("apply.evict-after", "1h"));
+  }
+
+  @AfterAll
+  static void stop() {
+    replication.close();
+  }
+
+  /** A copy that is behind its head sweeps up to its own LSN, although its views are deferred. */
+  @Test
+  void aSweepKeepsWhatDeferredViewsNeed() throws SQLException {
+    replication.assertSameAfter(
+        "CREATE TABLE closable (id int PRIMARY KEY)",
+        "CREATE TABLE rewritten (id int PRIMARY KEY); INSERT INTO rewritten VALUES (1)",
+        "CREATE TABLE busy (id int PRIMARY KEY); INSERT INTO busy VALUES (1)");
+    // The copy applies beyond the closed table only for the sake of another's resync.
+    replication
+        .source()
+        .execute(
+            "ALTER TABLE closable ADD _tm_unfit int",
+            "ALTER TABLE rewritten ALTER id TYPE int8 USING id + 1",
+            "TRUNCATE busy");
+    // Every hundredth catalog is stored whole, and only the catalogs before such a one are deleted.
+    for (int i = 0; i < 50; i++) {
+      replication
+          .source()
+          .execute("ALTER TABLE busy RENAME id TO key; ALTER TABLE busy RENAME key TO id");
+    }
+    Lsn applied = replication.sourceLsn();
+    replication.awaitRows(
+        replication.replica(),
+        "SELECT 1 FROM tidemark.consistent WHERE durable_lsn >= " + applied.bits(),
+        "1");
+
+    try (Connection copy = replication.replica().connect()) {
+      new CatalogVersions(new Session(copy)).sweep(applied, applied);
+    } catch (SQLException e) {
+      assertThat(e.getSQLState())
+          .as("only the collector's own sweep is in the way")
+          .isEqualTo("55P03");
+    }
+
+    assertThat(replication.replica().rows("TABLE busy")).containsExactly("1");
+    replication.source().execute("ALTER TABLE closable DROP _tm_unfit");
+    replication.awaitOpen();
+    replication.assertSame();
+  }
+
+  @Test
+  void anIndexBuildGivesWayToASchemaChange() throws SQLException {
+    replication.assertSameAfter(
+        "CREATE TABLE large (id int PRIMARY KEY, v int, paper text)",
+        "INSERT INTO large SELECT i, i, repeat('x', 1000) FROM generate_series(1, 20000) i");
+    try (Connection reader = replication.replica().connect()) {
+      new Session(reader).execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      replication.source().execute("CREATE INDEX ON large (v)");
+      replication.awaitRows(
+          replication.replica(),
+          "SELECT phase FROM pg_stat_progress_create_index WHERE datname = current_database()",
+          "waiting for old snapshots");
+
+      replication.assertSameAfter("ALTER TABLE large ADD note text");
+    }
+    replication.awaitRows(
+        replication.replica(),
+        "SELECT count(*) FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) LIKE '%(v)'",
+        "2");
+  }
+}
