@@ -26,10 +26,10 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.Promotion;
-import tidemark.node.command.promote.PromotionInputs;
+import tidemark.node.command.promote.PromotionHooks;
 import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.promote.PromotionRequest;
 
 /** A copy that is filled anew keeps its former state, for the loss of the source in the middle. */
 class FormerStateTest {
@@ -273,29 +273,36 @@ class FormerStateTest {
     Database source = Servers.newDatabase();
     source.execute(SCHEMA);
     try (Pairing.Running running =
-            new Pairing.Running(
-                Replication.between(source, Servers.newDatabase()), Optional.empty());
-        Scope scope = new Scope()) {
+        new Pairing.Running(Replication.between(source, Servers.newDatabase()), Optional.empty())) {
       Database replica = running.replication().replica();
       running.replication().catchUp();
-      Promotion promotion =
-          new Promotion(scope, List.of(DatabaseUri.parse(replica.uri())), line -> {});
-      assertThat(promotion.ofFormerState(true, false)).isEmpty();
 
-      holdUpResync(running);
-
-      assertThatThrownBy(() -> promotion.run(PromotionInputs.withoutQueues()))
+      assertThatThrownBy(() -> promoteAfter(replica, () -> holdUpResync(running)))
           .hasMessageContaining("no consistent state");
-      PromotionInputs former = promotion.ofFormerState(true, false).orElseThrow();
 
-      replica.execute(
-          "DROP FUNCTION hold_up CASCADE",
-          "SELECT pg_terminate_backend(pid) FROM (" + HELD_UP + ") held");
-      eventually(() -> assertThat(refusal(replica, "TABLE holds")).isEmpty());
-
-      assertThatThrownBy(() -> promotion.run(former)).hasMessageContaining("finished its sync");
+      Runnable finishSync =
+          () -> {
+            replica.execute(
+                "DROP FUNCTION hold_up CASCADE",
+                "SELECT pg_terminate_backend(pid) FROM (" + HELD_UP + ") held");
+            eventually(() -> assertThat(refusal(replica, "TABLE holds")).isEmpty());
+          };
+      assertThatThrownBy(() -> promoteAfter(replica, finishSync))
+          .hasMessageContaining("finished its sync");
       running.replication().assertSameAfter("UPDATE counter SET v = 1");
     }
+  }
+
+  private static void promoteAfter(Database replica, Runnable whileAsking) throws Exception {
+    Promotion.run(
+        PromotionRequest.ofServers(List.of(DatabaseUri.parse(replica.uri()))),
+        line -> {},
+        new PromotionHooks() {
+          @Override
+          public void confirm(String consequence) {
+            whileAsking.run();
+          }
+        });
   }
 
   private static void holdUpResync(Pairing.Running running) {

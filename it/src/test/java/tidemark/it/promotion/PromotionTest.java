@@ -34,11 +34,11 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.ProgressListener;
 import tidemark.node.command.promote.Promotion;
-import tidemark.node.command.promote.PromotionInputs;
+import tidemark.node.command.promote.PromotionHooks;
 import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.promote.PromotionRequest;
 
 /** A promoted replica is the source as of the final LSN, and can take its place. */
 @StartsEarly
@@ -190,11 +190,10 @@ class PromotionTest {
             }
           }
         };
-    try (Scope scope = new Scope()) {
-      Promotion promotion =
-          new Promotion(
-              scope, Promotion.serversBehind(DatabaseUri.parse(readerEndpoint.uri())), crashing);
-      return Optional.of(promotion.run(promotion.begun().orElse(PromotionInputs.withoutQueues())));
+    try {
+      DatabaseUri uri = DatabaseUri.parse(readerEndpoint.uri());
+      PromotionRequest request = PromotionRequest.ofServers(PromotionRequest.serversBehind(uri));
+      return Optional.of(Promotion.run(request, crashing, PromotionHooks.NONE));
     } catch (Crash expected) {
       return Optional.empty();
     }

@@ -29,10 +29,10 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.Promotion;
-import tidemark.node.command.promote.PromotionInputs;
+import tidemark.node.command.promote.PromotionHooks;
 import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.promote.PromotionRequest;
 
 /** Shards end at one LSN, and are gathered into one ordinary database. */
 class ShardedPromotionTest {
@@ -227,11 +227,9 @@ class ShardedPromotionTest {
             .toList();
     cluster.node("run").kill();
     stale.postgres().restart();
-    try (Scope scope = new Scope()) {
-      assertThatThrownBy(
-              () -> new Promotion(scope, left, news -> {}).run(PromotionInputs.withoutQueues()))
-          .hasMessageContaining("the copies that answer reach only");
-    }
+    assertThatThrownBy(
+            () -> Promotion.run(PromotionRequest.ofServers(left), news -> {}, PromotionHooks.NONE))
+        .hasMessageContaining("the copies that answer reach only");
     stale.postgres().kill();
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
@@ -87,6 +88,18 @@ final class OldSource implements AutoCloseable {
           source.cannotUse(e).message(),
           e.getMessage(),
           "A planned promotion needs the source. If it is gone for good, add --source-lost.");
+    }
+  }
+
+  /** For a planned promotion that has failed, however early: says how to open a closed source. */
+  static void warnIfClosed(DatabaseUri source, ProgressListener listener) {
+    try (Scope asking = new Scope()) {
+      Database.source(source).open(asking, "promote");
+    } catch (SQLException e) {
+      if (SourceStop.refused(e)) {
+        Problem closed = SourceStop.foundClosed(source);
+        listener.say("WARNING: %s. %s".formatted(closed.message(), closed.hint()));
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.PromotionChoice;
 import tidemark.core.schema.Catalog;
@@ -37,6 +38,18 @@ final class PromotionPlanner {
   private final PromotionInputs inputs;
   private final PromotionChoice choice;
   private final Lsn lsn;
+  private Optional<Outline> outline = Optional.empty();
+
+  /**
+   * What the plans of all servers go by.
+   *
+   * @param reopened the names of the closed tables that have been brought up to the final LSN
+   */
+  private record Outline(
+      DefinitionChoice definitions,
+      Map<Integer, Lsn> lastWhole,
+      GatheringPlan gathering,
+      List<String> reopened) {}
 
   PromotionPlanner(ChosenServers chosen, PromotionInputs inputs, PromotionChoice choice) {
     this.choice = choice;
@@ -45,15 +58,38 @@ final class PromotionPlanner {
     lsn = chosen.decision().finalLsn();
   }
 
-  void run() throws SQLException {
-    if (chosen.primary().stored("notes", String[].class).isPresent()) {
-      return;
+  /** For a server that has no steps yet, once all have been rewound. */
+  void plan(SiteServer server) throws SQLException {
+    Outline site = outline.isPresent() ? outline.get() : outline();
+    outline = Optional.of(site);
+    server.begin("planning the steps", true);
+    boolean isPrimary = server.equals(chosen.primary());
+    String where = chosen.donors().isEmpty() ? "" : " on " + server.uri();
+    ConversionSteps steps =
+        stepsOf(
+            server,
+            site.definitions(),
+            new ClosedTableParts(
+                site.lastWhole(), site.gathering().closedTables(), isPrimary, where));
+    for (String table : site.reopened()) {
+      steps.note(
+          "The resync of %s had not finished. The table has the replica's rows from before it, with all changes since."
+              .formatted(table));
     }
-    for (SiteServer copy : chosen.copies()) {
-      if (copy.stored("undone", RewindToLsn.Undone[].class).isEmpty()) {
-        rewind(copy);
-      }
+    server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
+    server.session().execute(OwnerCheck.runAsFunctions());
+    server.session().execute(SourceNames.checkFunction());
+    server.session().execute(ReaderSchema.pinSearchPath());
+    if (isPrimary) {
+      site.gathering().store();
+      RetiredServers.reinstate(server);
     }
+    steps.store(server.session());
+    server.session().execute("COMMIT");
+    server.endWatch();
+  }
+
+  private Outline outline() throws SQLException {
     Session first = chosen.copies().get(0).session();
     CatalogVersions.Entry catalogNumber = new CatalogVersions(first).latest();
     Catalog catalog = catalogNumber.source();
@@ -69,38 +105,16 @@ final class PromotionPlanner {
         inputs.planned()
             ? DefinitionChoice.exact(catalog, reserved.quoteIn(inputs.definitions()))
             : DefinitionChoice.stored(first, reserved, lsn, catalog, catalogNumber.since());
-    GatheringPlan gathering = new GatheringPlan(chosen, catalog, lastWhole);
-    for (SiteServer server : chosen.all()) {
-      if (server.stored("notes", String[].class).isEmpty()) {
-        server.begin("planning the steps", true);
-        boolean isPrimary = server.equals(chosen.primary());
-        String where = chosen.donors().isEmpty() ? "" : " on " + server.uri();
-        ConversionSteps steps =
-            plan(
-                server,
-                definitions,
-                new ClosedTableParts(lastWhole, gathering.closedTables(), isPrimary, where));
-        for (int table : Sets.difference(shown.closed().keySet(), catalog.closed().keySet())) {
-          steps.note(
-              "The resync of %s had not finished. The table has the replica's rows from before it, with all changes since."
-                  .formatted(shown.nameOf(table)));
-        }
-        server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
-        server.session().execute(OwnerCheck.runAsFunctions());
-        server.session().execute(SourceNames.checkFunction());
-        server.session().execute(ReaderSchema.pinSearchPath());
-        if (isPrimary) {
-          gathering.store();
-          RetiredServers.reinstate(server);
-        }
-        steps.store(server.session());
-        server.session().execute("COMMIT");
-        server.endWatch();
-      }
-    }
+    return new Outline(
+        definitions,
+        lastWhole,
+        new GatheringPlan(chosen, catalog, lastWhole),
+        Sets.difference(shown.closed().keySet(), catalog.closed().keySet()).stream()
+            .map(shown::nameOf)
+            .toList());
   }
 
-  private void rewind(SiteServer copy) throws SQLException {
+  void rewind(SiteServer copy) throws SQLException {
     Session session = copy.session();
     copy.begin("rolling back the changes above " + lsn, true);
     if (!new DemotedRole(session).takeViewsBack()) {
@@ -114,7 +128,7 @@ final class PromotionPlanner {
     copy.endWatch();
   }
 
-  private ConversionSteps plan(
+  private ConversionSteps stepsOf(
       SiteServer server, DefinitionChoice definitions, ClosedTableParts closed)
       throws SQLException {
     PromotedTables promotedTables = definitions.outline();

@@ -17,6 +17,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.promotion.PromotionPhase;
 import tidemark.core.quarantine.PromotionChoice;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
@@ -53,11 +54,14 @@ final class ReachableServers {
   private final List<SiteServer> servers = new ArrayList<>();
   private final List<Problem> absent = new ArrayList<>();
 
+  private final List<DatabaseUri> tried;
+
   /** The number of the shard that gathers the others. It stays the one that was first announced. */
   private OptionalInt gatherer = OptionalInt.empty();
 
   ReachableServers(Scope scope, List<DatabaseUri> uris, ProgressListener listener)
       throws Exception {
+    tried = new ArrayList<>(uris);
     Map<DatabaseUri, SiteServer> found = new ConcurrentHashMap<>();
     Map<DatabaseUri, Problem> failed = new ConcurrentHashMap<>();
     List<Task> tasks = new ArrayList<>();
@@ -92,6 +96,28 @@ final class ReachableServers {
 
   List<Problem> absent() {
     return absent;
+  }
+
+  /** The servers that were given. {@link ReplacedHeadCheck} adds other copies that are silent. */
+  List<DatabaseUri> tried() {
+    return tried;
+  }
+
+  List<PromotionPhase> phases() throws SQLException {
+    List<PromotionPhase> phases = new ArrayList<>();
+    for (SiteServer server : servers) {
+      phases.add(server.phase());
+    }
+    return phases;
+  }
+
+  /** The distinct values that the servers have in a column of {@code tidemark.promotion}. */
+  <T> List<T> stored(String column, Class<T> type) throws SQLException {
+    List<T> found = new ArrayList<>();
+    for (SiteServer server : servers) {
+      server.stored(column, type).filter(value -> !found.contains(value)).ifPresent(found::add);
+    }
+    return found;
   }
 
   void checkBelongTo(String replicator) throws SQLException {

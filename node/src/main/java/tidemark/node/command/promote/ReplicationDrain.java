@@ -1,6 +1,5 @@
 package tidemark.node.command.promote;
 
-import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,8 +54,7 @@ final class ReplicationDrain {
   }
 
   /** Stops the source's writers, and applies all that they committed. */
-  PromotionInputs everything(Scope scope, OldSource source)
-      throws IOException, SQLException, InterruptedException {
+  PromotionInputs everything(Scope scope, OldSource source, PromotionHooks hooks) throws Exception {
     Setup setup =
         Setup.on(new Installation(reachable.best().shards().get(0).session())).orElseThrow();
     Source.Slot slot = setup.slot();
@@ -71,6 +69,7 @@ final class ReplicationDrain {
     checkNotBehind(source);
     source.checkIsRead(slot);
     new PreFenceChecks(reachable.best()).beforeStopping(config);
+    hooks.beforeStop();
     for (int round = 1; ; round++) {
       listener.say("closing the source, and ending its sessions");
       source.stopWrites();

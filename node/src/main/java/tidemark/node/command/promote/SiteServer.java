@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.promotion.PromotionPhase;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
@@ -235,6 +236,12 @@ final class SiteServer {
             "SELECT lsn, epoch FROM tidemark.consistent",
             row -> new Published(new Lsn(row.getLong(1)), row.getLong(2)))
         .orElseThrow();
+  }
+
+  PromotionPhase phase() throws SQLException {
+    return PromotedCheck.isPromoted(session)
+        ? PromotionPhase.valueOf(session.text(Sql.load(SiteServer.class, "phase.sql")))
+        : PromotionPhase.REPLICATING;
   }
 
   /** A column of its row in {@code tidemark.promotion}, if the promotion has got that far. */

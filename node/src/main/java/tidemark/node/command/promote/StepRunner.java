@@ -71,6 +71,9 @@ final class StepRunner {
    * before the one that it reads.
    */
   void run(ConversionPhase phase, boolean urgent) throws SQLException, InterruptedException {
+    if (urgent && phase == ConversionPhase.CONVERT) {
+      server.awaitOrEndReaders();
+    }
     try {
       runUnfinished(phase, urgent);
     } catch (SQLException e) {

@@ -1,0 +1,93 @@
+package tidemark.node.command.promote;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.command.promote.convert.ConversionPhase;
+import tidemark.node.command.promote.convert.ConversionSteps;
+
+/** Runs the steps that the chosen servers have stored, one {@link ConversionPhase} at a time. */
+final class Conversion {
+  /** The conversion comes again for what had to wait for an index, such as its comment. */
+  private static final List<ConversionPhase> AFTER_OPENING =
+      List.of(
+          ConversionPhase.OTHER_INDEXES,
+          ConversionPhase.CONVERT,
+          ConversionPhase.VALIDATION,
+          ConversionPhase.FOREIGN_KEYS,
+          ConversionPhase.REFRESH,
+          ConversionPhase.TIDY);
+
+  private final Scope scope;
+  private final ChosenServers chosen;
+  private final ProgressListener listener;
+  private final long fenceNanos;
+  private final List<StepRunner> runners = new ArrayList<>();
+  private long openNanos;
+
+  Conversion(Scope scope, ChosenServers chosen, ProgressListener listener, long fenceNanos) {
+    this.scope = scope;
+    this.chosen = chosen;
+    this.listener = listener;
+    this.fenceNanos = fenceNanos;
+  }
+
+  /** Turns the views into tables that refuse writes. */
+  void convert(boolean acceptsOldGrants) throws Exception {
+    for (SiteServer server : chosen.all()) {
+      runners.add(new StepRunner(server));
+      if (acceptsOldGrants) {
+        ConversionSteps.acceptOldGrants(server.session());
+      }
+    }
+    run(ConversionPhase.ORDER);
+    run(ConversionPhase.CONVERT);
+  }
+
+  void openAndFinish(PromotionHooks hooks) throws Exception {
+    run(ConversionPhase.OPEN);
+    openNanos = System.nanoTime();
+    listener.say(
+        "%s takes writes, from LSN %s on"
+            .formatted(chosen.primary().uri(), chosen.decision().finalLsn()));
+    run(ConversionPhase.UNIQUE_INDEXES);
+    hooks.afterOpen();
+    run(AFTER_OPENING);
+    boolean putOff = false;
+    for (StepRunner runner : runners) {
+      putOff |= runner.becomePatient();
+    }
+    if (putOff) {
+      listener.say("running the steps that were put off; their tables refuse writes until then");
+      run(List.of(ConversionPhase.CONVERT, ConversionPhase.OPEN, ConversionPhase.UNIQUE_INDEXES));
+      run(AFTER_OPENING);
+    }
+  }
+
+  /** From the fence, in this attempt. */
+  double secondsUntilOpen() {
+    return (openNanos - fenceNanos) / 1e9;
+  }
+
+  private void run(List<ConversionPhase> phases) throws Exception {
+    for (ConversionPhase phase : phases) {
+      run(phase);
+    }
+  }
+
+  /** Runs a phase on the copies in parallel. */
+  private void run(ConversionPhase phase) throws Exception {
+    boolean announced = false;
+    List<Task> tasks = new ArrayList<>();
+    for (StepRunner runner : runners) {
+      boolean untried = runner.hasUntried(phase);
+      if (untried && !announced) {
+        announced = true;
+        listener.say(phase.activity());
+      }
+      tasks.add(() -> runner.run(phase, untried && phase.isUrgent()));
+    }
+    scope.runAll("promote", tasks.size(), tasks);
+  }
+}
