@@ -35,7 +35,7 @@ class MismatchTest {
   private static final String SOURCE_STATE =
       """
       SELECT slot_name::text FROM pg_replication_slots WHERE database = current_database() AND NOT temporary
-      UNION ALL SELECT evtname FROM pg_event_trigger UNION ALL SELECT current_setting('default_transaction_read_only')
+      UNION ALL SELECT evtname FROM pg_event_trigger UNION ALL SELECT reset_val FROM pg_settings WHERE name = 'default_transaction_read_only'
       UNION ALL SELECT datacl::text FROM pg_database WHERE datname = current_database() ORDER BY 1
       """;
 

@@ -114,7 +114,7 @@ class DefinitionsTest {
     replication.source().execute("CREATE TABLE unfit (_tm_from int)");
     assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
         .contains("table public.unfit is closed", "exclude");
-    assertThat(replication.source().value("SHOW default_transaction_read_only")).isEqualTo("off");
+    assertThat(replication.source().startsReadOnly()).isFalse();
   }
 
   private static void checkThatALockedTableHoldsUpNoOtherDefinition(Replication replication)

@@ -143,6 +143,7 @@ final class Promotions {
 
   static void assertSameSchema(Database promoted, Database source) {
     assertThat(promoted.rows(SCHEMA)).containsExactlyInAnyOrderElementsOf(source.rows(SCHEMA));
+    assertThat(promoted.startsReadOnly()).isFalse();
     assertThat(promoted.rows("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_'"))
         .isEmpty();
   }

@@ -82,7 +82,7 @@ class ShardedPromotionTest {
           assertThat(refusal(head, "TABLE counter")).isEqualTo("40001");
         }
         assertThat(refusal(donor, "TABLE orders")).isEqualTo("42P01");
-        assertThat(donor.value("SHOW transaction_read_only")).isEqualTo("on");
+        assertThat(donor.startsReadOnly()).isTrue();
 
         site.copiesOf(1).get(1).postgres().kill();
         assertThat(promote(cluster).writeTo()).isEqualTo(primary.uri());

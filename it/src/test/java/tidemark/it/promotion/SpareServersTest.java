@@ -254,7 +254,7 @@ class SpareServersTest {
                         || refusal(spare, COUNT).isEmpty())
                 .isTrue());
     assertThat(refusal(spare, COUNT)).isEqualTo("40001");
-    assertThat(spare.value("SHOW transaction_read_only")).isEqualTo("on");
+    assertThat(spare.startsReadOnly()).isTrue();
   }
 
   private static Database source() {

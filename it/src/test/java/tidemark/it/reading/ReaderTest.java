@@ -224,7 +224,11 @@ class ReaderTest {
           ChildProcess.start(
               scratch,
               "psql",
-              List.of(psql.toString(), "-XAtc", query, replication.replica().uri()));
+              List.of(
+                  psql.toString(),
+                  "-XAtc",
+                  query,
+                  replication.replica().uri() + "?target_session_attrs=read-only"));
       finish(client, 0);
       assertThat(client.log()).contains("20000|t");
     }

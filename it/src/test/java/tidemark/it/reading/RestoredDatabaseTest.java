@@ -473,8 +473,9 @@ class RestoredDatabaseTest {
 
   private static void run(Path folder, String... command) throws IOException, InterruptedException {
     Path log = folder.resolve("log");
-    Process process =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    ProcessBuilder tool = new ProcessBuilder(command);
+    tool.environment().put("PGOPTIONS", "-c default_transaction_read_only=off");
+    Process process = tool.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
     assertThat(process.exitValue()).as(Files.readString(log)).isZero();
   }

@@ -75,7 +75,8 @@ class ReplicaUsersSessionsTest {
     String role = prefix + "_of_" + replica.name();
     replica.execute("CREATE ROLE %s LOGIN".formatted(role));
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s:%d/%s".formatted(replica.host(), replica.port(), replica.name()),
+        "jdbc:postgresql://%s:%d/%s?options=-cdefault_transaction_read_only=off"
+            .formatted(replica.host(), replica.port(), replica.name()),
         role,
         "");
   }

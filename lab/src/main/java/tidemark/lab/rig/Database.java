@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import org.postgresql.PGConnection;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.io.source.PacedSockets;
@@ -16,6 +17,7 @@ import tidemark.node.io.source.PacedSockets;
 /** One database of a {@link Postgres}, reached as its superuser. */
 public record Database(String host, int port, String name) {
   static final String LOOPBACK = "127.0.0.1";
+  private static final String READ_ONLY = "default_transaction_read_only";
 
   public Database(int port, String name) {
     this(LOOPBACK, port, name);
@@ -30,10 +32,24 @@ public record Database(String host, int port, String name) {
     return connect(new Properties());
   }
 
-  /** Connects with more of the JDBC driver's properties. */
+  /** Connects with more of the JDBC driver's properties. The session can write on a replica too. */
   public Connection connect(Properties properties) throws SQLException {
     String url = "jdbc:postgresql://%s:%d/%s?user=postgres".formatted(host, port, name);
-    return DriverManager.getConnection(url, properties);
+    Connection connection = DriverManager.getConnection(url, properties);
+    if ("on".equals(connection.unwrap(PGConnection.class).getParameterStatus(READ_ONLY))) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SET " + READ_ONLY + " = off");
+      } catch (SQLException e) {
+        connection.close();
+        throw e;
+      }
+    }
+    return connection;
+  }
+
+  /** Whether a client that asks for a writable server skips this one. */
+  public boolean startsReadOnly() {
+    return value("SELECT reset_val FROM pg_settings WHERE name = '" + READ_ONLY + "'").equals("on");
   }
 
   /**

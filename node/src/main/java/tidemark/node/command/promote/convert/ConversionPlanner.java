@@ -18,6 +18,7 @@ import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.replica.ReadOnlyDefault;
 import tidemark.node.io.replica.follow.CarriedObjects;
 import tidemark.node.io.replica.layout.SafeDrop;
 
@@ -82,6 +83,7 @@ public final class ConversionPlanner {
         "UPDATE tidemark.promotion SET trusted = false");
     steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
     steps.add(ConversionPhase.CONVERT, "the setting for JIT", "SELECT tidemark_data.reset_jit()");
+    steps.require(ConversionPhase.OPEN, "the read-only default", ReadOnlyDefault.RESET);
     sharedSchemas.protectOwnObjects(steps);
     add(Stage.FOUNDATION);
     add(Stage.FUNCTION);

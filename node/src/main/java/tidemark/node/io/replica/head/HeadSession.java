@@ -35,6 +35,7 @@ import tidemark.node.io.replica.AdvisoryLocks;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.PromotedPeers;
+import tidemark.node.io.replica.ReadOnlyDefault;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -213,9 +214,14 @@ public final class HeadSession {
             epoch,
             epoch);
     session.execute(
-        "DELETE FROM tidemark.serving; UPDATE tidemark_data.head SET shut_down = NULL WHERE shut_down IS NOT NULL; ALTER DATABASE %s RESET default_transaction_read_only; COMMIT"
-            .formatted(Sql.name(session.text("SELECT current_database()"))));
+        "DELETE FROM tidemark.serving; UPDATE tidemark_data.head SET shut_down = NULL WHERE shut_down IS NOT NULL");
+    commitAsActive();
     return consistent;
+  }
+
+  /** Among several heads, clients find the active one as the one that is writable. */
+  private void commitAsActive() throws SQLException {
+    session.execute((layout.site().heads().size() > 1 ? ReadOnlyDefault.RESET : "") + "; COMMIT");
   }
 
   /**
@@ -230,14 +236,22 @@ public final class HeadSession {
             + " AND application_name = 'tidemark head' AND usename = current_user AND pid <> pg_backend_pid()"
             + " AND (SELECT gate_token FROM tidemark.consistent) < ?",
         epoch);
-    return session.first(
-        "UPDATE tidemark.consistent SET gate_token = ? WHERE gate_token < ? AND epoch = ? AND epoch > 0"
-            + " AND EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))"
-            + " RETURNING lsn, micros",
-        Session::timedLsn,
-        epoch,
-        epoch,
-        turn);
+    session.execute("BEGIN");
+    Optional<TimedLsn> resumed =
+        session.first(
+            "UPDATE tidemark.consistent SET gate_token = ? WHERE gate_token < ? AND epoch = ? AND epoch > 0"
+                + " AND EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in))"
+                + " RETURNING lsn, micros",
+            Session::timedLsn,
+            epoch,
+            epoch,
+            turn);
+    if (resumed.isPresent()) {
+      commitAsActive();
+    } else {
+      session.execute("ROLLBACK");
+    }
+    return resumed;
   }
 
   /** Continues the work of the gate that has this token, until another gate takes the head over. */

@@ -11,6 +11,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ReadOnlyDefault;
 import tidemark.node.io.replica.ServerDifferences;
 import tidemark.node.io.replica.ServerDifferences.Difference;
 import tidemark.node.io.replica.view.FreedColumns;
@@ -38,6 +39,10 @@ final class ServerUpkeep {
     accepted = term.config().accepted();
     server = new ServerDifferences(accepted, site, uri, session);
     session.execute("SELECT tidemark_data.turn_jit_off()");
+    // Among several heads, clients find the active one as the one that is writable.
+    if (site.heads().isEmpty() || site.heads().equals(List.of(uri))) {
+      session.execute(ReadOnlyDefault.SET);
+    }
     run();
   }
 
