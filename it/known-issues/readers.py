@@ -49,14 +49,3 @@ def readers_of_a_parent_fill_the_lock_table(rig):
         for reader in [stack.enter_context(contextlib.closing(session(rig.replica))) for _ in range(40)]:
             answer = attempt(reader, "BEGIN; SELECT v FROM events WHERE id = 5 AND day = 5")
             assert answer == [(5,)], f"readers get {answer}"
-
-
-@expected_to_fail("a-carried-definition-can-mean-something-else", fails_with="gives another answer")
-@case()
-def carried_function_catches_a_check_that_is_missing(rig):
-    """The function that catches the error does not name the domain."""
-    rig.follow("""CREATE TABLE t (id int PRIMARY KEY); CREATE DOMAIN positive AS int CHECK (VALUE > 0);
-        CREATE FUNCTION checked(int) RETURNS int RETURN $1::positive;
-        CREATE FUNCTION fits(int) RETURNS bool LANGUAGE plpgsql
-          AS 'BEGIN RETURN checked($1) = $1; EXCEPTION WHEN check_violation THEN RETURN false; END'""")
-    assert rig.replica.sql("SELECT fits(0)") == rig.source.sql("SELECT fits(0)"), "the replica gives another answer"

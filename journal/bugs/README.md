@@ -6,7 +6,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Wrong answer | [A carried view, function or policy can mean something else on the replica](a-carried-definition-can-mean-something-else.md) |
 | Wrong answer | [A revert can splice two histories into one replication stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
@@ -156,6 +155,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [Two bad disks at once lost the frames of a site that lagged far behind](two-bad-disks-lose-frames-behind-a-stalled-site.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
 | Lost data | [With a spare copy, a waiting site was promoted without its closed table after `resync --all`](spare-that-a-resync-left-behind-hid-the-whole-state.md) |
+| Wrong answer | [A carried view, function or policy could mean something else on the replica](a-carried-definition-can-mean-something-else.md) |
 | Wrong answer | [A child's null cost a promoted parent its NOT NULL constraints](a-childs-null-cost-a-promoted-parent-its-not-nulls.md) |
 | Wrong answer | [A column or a table was denied before its drop or rename was published](column-was-denied-before-its-drop-was-published.md) |
 | Wrong answer | [A column that was added unseen lost its default](a-column-added-unseen-lost-its-default.md) |

@@ -12,7 +12,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.it.fixture.Pairing;
@@ -161,44 +160,6 @@ class SourceDefinitionsTest {
                   "SELECT has_table_privilege('pg_monitor', 'bank.copied', 'SELECT'), has_table_privilege('pg_monitor', 'bank.sizes', 'SELECT')"))
           .isEqualTo("t|f");
       assertThat(replica.value("TABLE dashboard")).isEqualTo("3");
-    }
-  }
-
-  @SideBySide
-  @Test
-  void whatWouldMeanSomethingElseIsNotCarried() {
-    String schema =
-        """
-        CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TYPE level AS ENUM ('low');
-        CREATE TABLE desks (id int PRIMARY KEY, grade level); INSERT INTO desks VALUES (1, 'low');
-        CREATE VIEW valid AS SELECT pg_input_is_valid('0', 'public.positive'); CREATE VIEW plain AS SELECT id::positive FROM desks;
-        CREATE FUNCTION label(level) RETURNS text RETURN 'L'; CREATE CAST (level AS text) WITH FUNCTION label;
-        CREATE VIEW labels AS SELECT grade::text FROM desks;
-        CREATE FUNCTION size(numeric) RETURNS int RETURN 0; CREATE FUNCTION caller() RETURNS int LANGUAGE sql AS 'SELECT size(-1)';
-        ALTER TABLE desks ENABLE ROW LEVEL SECURITY; GRANT SELECT ON desks TO pg_monitor;
-        CREATE POLICY own ON desks USING (current_setting('app.desk', true) IS NULL)
-        """;
-    String setting =
-        "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET app.desk = 1', current_database()); END $$";
-    try (Replication replication = Replication.of(schema, setting)) {
-      Database replica = replication.replica();
-      replication.catchUp();
-      replication
-          .source()
-          .execute("CREATE FUNCTION size(int) RETURNS int LANGUAGE internal AS 'int4abs'");
-      replication.catchUp();
-      String missing = "SELECT name FROM tidemark.not_carried";
-      assertThat(replica.rows(missing))
-          .containsExactlyInAnyOrder(
-              "public.valid",
-              "public.labels",
-              "public.label(public.level)",
-              "public.size(integer)",
-              "public.caller()",
-              "public.desks");
-      assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE desks")).isEqualTo("42501");
-      replica.execute(setting);
-      eventually(() -> assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE desks")).isEmpty());
     }
   }
 

@@ -69,6 +69,11 @@ public record DatabaseSettings(Map<String, Optional<String>> values) {
     return Database.isRejection(failure) && !failure.getSQLState().matches("23505|XX000");
   }
 
+  /** {@code pg_file_settings}, or an empty relation if the session may not read that. */
+  public static String files(Session session) throws SQLException {
+    return session.queryBoolean(MAY_READ_FILES) ? "pg_file_settings" : NO_FILES;
+  }
+
   private static DatabaseSettings of(Session session, boolean isSource) throws SQLException {
     boolean readsFiles = session.queryBoolean(MAY_READ_FILES);
     Map<String, String> parts =

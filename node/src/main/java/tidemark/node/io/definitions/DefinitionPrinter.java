@@ -119,6 +119,10 @@ public record DefinitionPrinter(Session source, long maxBytes) {
     values.put("with_rest", Boolean.toString(withRest));
     Map<String, String> carried = Map.of("carried_settings", DatabaseSettings.NAMES);
     values.put("rest", withRest ? Sql.template(DefinitionPrinter.class, "rest.sql", carried) : "");
+    values.put(
+        "bindings",
+        Sql.load(DefinitionPrinter.class, "bindings.sql")
+            + (withRest ? "\n" + Sql.load(DefinitionPrinter.class, "rest-bindings.sql") : ""));
     values.put("longest", Integer.toString(longest));
     values.put("too_long", tooLong(longest));
     return Sql.template(DefinitionPrinter.class, "definitions.sql", values);

@@ -66,6 +66,7 @@ public final class DefinitionReader {
           "constraints",
           "sequences",
           "sequence_uses",
+          "bindings",
           "statements");
 
   /** One look at the catalogs, which were in this state at {@code lsn} or later. */

@@ -48,6 +48,12 @@ public final class DefinitionReplay {
               .thenComparing(item -> !item.get("owns").asBoolean())
               .thenComparing(item -> item.get("role").asText()));
 
+  private static final Map<String, Class<? extends Definitions.Item>> FOR_READERS =
+      Map.of(
+          "names", Definitions.Name.class,
+          "statements", Definitions.Statement.class,
+          "bindings", Definitions.Binding.class);
+
   private record Item(String list, JsonNode fields) {
     int owner() {
       return fields.get("owner").asInt();
@@ -243,21 +249,15 @@ public final class DefinitionReplay {
     return reserved.unknownTo(body);
   }
 
-  /** Those of one object, with quotes around these words, and a domain's constraints. */
+  /** Those of one object, and its bindings, with quotes around these words. */
   public Definitions namesAndStatementsOf(int owner, Set<String> wordsToQuote) {
     List<Definitions.Item> found = new ArrayList<>();
     for (Item item : byOwner.getOrDefault(owner, Set.of())) {
-      if (item.list().equals("names") || item.list().equals("statements")) {
+      Class<? extends Definitions.Item> type = FOR_READERS.get(item.list());
+      if (type != null) {
         ArrayNode copy = body.arrayNode().add(item.fields().<JsonNode>deepCopy());
         ReservedWords.quote(item.list(), copy, wordsToQuote);
-        String json = Json.write(copy.get(0));
-        found.add(
-            item.list().equals("names")
-                ? Json.read(json, Definitions.Name.class)
-                : Json.read(json, Definitions.Statement.class));
-      } else if (item.list().equals("constraints")
-          && item.fields().path("kind").asText().equals("DOMAIN")) {
-        found.add(Json.read(Json.write(item.fields()), Definitions.Constraint.class));
+        found.add(Json.read(Json.write(copy.get(0)), type));
       }
     }
     return new Definitions(found);

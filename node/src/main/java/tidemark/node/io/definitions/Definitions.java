@@ -217,6 +217,41 @@ public record Definitions(List<Item> items) {
   public record Statement(Stage stage, int owner, int creates, String subject, String sql)
       implements Item {}
 
+  /**
+   * What decides where a name or a cast leads. Only the live replica uses these.
+   *
+   * @param id the OID of a cast, an operator, a check or a prerequisite
+   * @param arguments those of its function
+   * @param body the call of that function, or a check's condition
+   * @param path the schemas of the operators {@code =} that it uses
+   */
+  public record Binding(
+      int owner,
+      int id,
+      Form kind,
+      String name,
+      String arguments,
+      String result,
+      String body,
+      String options,
+      String path)
+      implements Item {
+    public enum Form {
+      /** The owner calls a function or an operator of this name, which is not quoted. */
+      USE,
+      /** The inputs of the owner, with null for each default. */
+      SIGNATURE,
+      /** Its options follow the types in {@code CREATE CAST}, with {@code %s} for the function. */
+      CAST,
+      /** Its options are its volatility. */
+      OPERATOR,
+      /** It has its domain's name, and its own in the options. */
+      CHECK,
+      /** Tidemark cannot create it. Its options say what it is. */
+      PREREQUISITE
+    }
+  }
+
   /** When a statement is run. */
   public enum Stage {
     /** What tables are made from: schemas, roles, extensions, collations, types and sequences. */

@@ -18,7 +18,12 @@ import tidemark.node.base.postgres.Session;
 public record ReservedWords(Set<String> words) {
   /** The fields of the definitions that are no SQL, by their list. */
   private static final Set<String> PLAIN_TEXT =
-      Set.of("authors.role", "names.role", "constraints.name", "statements.subject");
+      Set.of(
+          "authors.role",
+          "names.role",
+          "constraints.name",
+          "statements.subject",
+          "bindings.options");
 
   public static ReservedWords of(List<Session> servers) throws SQLException {
     Set<String> words = new HashSet<>();

@@ -1,13 +1,15 @@
 package tidemark.node.io.definitions;
 
 import java.sql.SQLException;
+import java.util.Map;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.UnconvertedText;
 
 /**
- * Reads the source's roles and their memberships, by which its policies go. Changing those fires no
- * event trigger.
+ * Reads the source's roles, with the memberships and settings by which its policies go. Changing
+ * those fires no event trigger.
  */
 final class SourceRoles {
   /** Of a reading that a copy has stored, which keeps only the latest roles. */
@@ -17,6 +19,7 @@ final class SourceRoles {
       """
       SELECT concat_ws(' ', count(*), sum(xmin::text::int8),
         (SELECT sum(hashtextextended(concat(oid, rolname, rolsuper, rolinherit, rolbypassrls) COLLATE "C", 0)) FROM pg_roles),
+        (SELECT concat(count(*), ' ', sum(xmin::text::int8)) FROM pg_db_role_setting), pg_conf_load_time(),
         (SELECT datdba FROM pg_database WHERE datname = current_database()))
       FROM pg_auth_members
       """;
@@ -35,7 +38,9 @@ final class SourceRoles {
   String read() throws SQLException {
     String now = source.text(FINGERPRINT);
     if (!now.equals(fingerprint)) {
-      roles = UnconvertedText.readJson(source, ROLES);
+      Map<String, String> parts =
+          Map.of("names", DatabaseSettings.NAMES, "files", DatabaseSettings.files(source));
+      roles = UnconvertedText.readJson(source, Sql.fill(ROLES, parts::get));
       fingerprint = now;
     }
     return roles;

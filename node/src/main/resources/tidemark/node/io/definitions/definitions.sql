@@ -678,6 +678,13 @@ SELECT json_build_object(
       'min', seqmin, 'max', seqmax, 'cache', seqcache, 'cycle', seqcycle, 'owned_by', coalesce(of::int4, 0),
       'identity', deptype IS NOT DISTINCT FROM 'i')
     FROM seq WHERE oid {chosen} ORDER BY oid),
+  'bindings', ARRAY(
+    SELECT json_build_object(
+      'owner', owner::int4, 'id', id::int4, 'kind', kind, 'name', name, 'arguments', arguments, 'result', result,
+      'body', body, 'options', options, 'path', path)
+    FROM (
+      {bindings}) bound
+    ORDER BY owner, id, kind, name, path),
   'sequence_uses', ARRAY(
     SELECT json_build_object('owner', col.oid::int4, 'sequence', sequence::int4, 'column', name, 'type', type)
     FROM col,

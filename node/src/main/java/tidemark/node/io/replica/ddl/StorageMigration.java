@@ -11,6 +11,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
@@ -267,6 +268,10 @@ final class StorageMigration {
     for (Table.Column column : layout.table().columns()) {
       String name = Sql.name(column.name());
       Optional<Table.Column> earlier = before.column(column.number());
+      if (!TypeOid.isBuiltIn(column.typeOid())
+          && earlier.filter(old -> old.type().equals(column.type())).isEmpty()) {
+        steps.add("SELECT tidemark_data.suspend_checks()", "");
+      }
       if (earlier.isEmpty()) {
         String fill =
             Optional.ofNullable(fills.get(column.number())).map(Sql::literal).orElse("NULL");

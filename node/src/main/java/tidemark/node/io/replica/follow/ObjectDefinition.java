@@ -9,18 +9,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.node.io.definitions.DefinitionPrinter;
 import tidemark.node.io.definitions.Definitions;
+import tidemark.node.io.definitions.Definitions.Binding;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.definitions.SqlText;
 import tidemark.node.io.replica.follow.WantedObject.Grant;
+import tidemark.node.io.replica.follow.WantedObject.Hook;
 import tidemark.node.io.replica.follow.WantedObject.Kind;
 import tidemark.node.io.replica.follow.WantedObject.Policy;
+import tidemark.node.io.replica.follow.WantedObject.Trait;
 
 /**
  * Finds what readers need among the statements that {@code definitions.sql} prints for an object.
  */
-record ObjectDefinition(Name name, List<Statement> statements) {
+record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bindings) {
   private static final String EVERYONE = "public";
 
   /** PostgreSQL prints the OID of what has been dropped since the reading's snapshot. */
@@ -41,10 +44,14 @@ record ObjectDefinition(Name name, List<Statement> statements) {
   private static final Pattern TRIGGER = Pattern.compile("\n RETURNS (trigger|event_trigger)\n");
   private static final Pattern LITERAL_TYPE =
       Pattern.compile("(?:'::|STYPE = )([\\w\"]+\\.[\\w\"]+)");
-  private static final Pattern OPERATOR = Pattern.compile("(?s)operator .*\\)");
-  private static final Pattern OPERAND = Pattern.compile("([\\w\"]+\\.[\\w\"]+)");
-  private static final Pattern SETTING =
-      Pattern.compile("^the database's setting (\\S+\\.\\S+)(?: for (.*))?$");
+  private static final Pattern OPERANDS = Pattern.compile("\\((.*)(?:,| AS) (.*)\\)$");
+  private static final Pattern PARSES_LATE =
+      Pattern.compile("\nAS \\$|\\b(pg_input_\\w+|query_to_xml\\w*|ts_stat|ts_rewrite)\\(");
+  private static final Pattern OWN_TYPE =
+      Pattern.compile("^CREATE OR|(::|RETURNING )(\"|\\w+\\.)|_record|XMLTABLE|JSON_TABLE");
+  private static final Pattern READS_SETTING =
+      Pattern.compile("(?i)\\b(current_setting|show|execute)\\b");
+  private static final Pattern FOREIGN_TABLE = Pattern.compile("^foreign table (.*)");
   private static final Pattern EXTENSION =
       Pattern.compile("^CREATE EXTENSION IF NOT EXISTS (\\S+) SCHEMA (\\S+)");
 
@@ -58,35 +65,56 @@ record ObjectDefinition(Name name, List<Statement> statements) {
         items.all(Name.class).stream()
             .filter(each -> first(DROPPED, each.name()).findAny().isEmpty())
             .findFirst();
-    if (name.isEmpty()) {
-      return statements.stream().flatMap(ObjectDefinition::ofRest).distinct().toList();
-    }
-    ObjectDefinition definition = new ObjectDefinition(name.get(), statements);
-    return Stream.concat(
-            definition.kind().map(kind -> definition.wanted(kind, isOutdated)).stream(),
-            items.all(Definitions.Constraint.class).stream()
-                .limit(1)
-                .map(check -> named(Kind.UNCHECKED_DOMAIN, name.get().name(), "")))
-        .toList();
+    List<Binding> bindings = items.all(Binding.class);
+    Stream<WantedObject> own =
+        name.map(found -> new ObjectDefinition(found, statements, bindings))
+            .map(it -> it.kind().map(kind -> it.wanted(kind, isOutdated)).stream())
+            .orElseGet(() -> statements.stream().flatMap(ObjectDefinition::ofRest).distinct());
+    return Stream.concat(own, bindings.stream().flatMap(ObjectDefinition::ofBinding)).toList();
   }
 
   /** For a statement that belongs to no object. */
   private static Stream<WantedObject> ofRest(Statement statement) {
-    String subject = statement.subject();
-    if (subject.startsWith("cast from ") || OPERATOR.matcher(subject).matches()) {
-      return first(OPERAND, subject).map(type -> named(Kind.OVERLOADED_TYPE, type, ""));
+    if (statement.owner() != 0) {
+      return Stream.empty();
     }
-    return Stream.concat(
-        SqlText.find(EXTENSION, statement.sql())
-            .map(found -> named(Kind.EXTENSION, found.get(1) + "." + found.get(0), "")),
-        SqlText.find(SETTING, subject)
-            .map(found -> named(Kind.SETTING, found.get(0), SqlText.unquoted(found.get(1)))));
+    return Stream.of(
+            Stream.of(named(Kind.SETTINGS, "of roles")),
+            first(FOREIGN_TABLE, statement.subject()).map(table -> named(Kind.TABLE, table)),
+            SqlText.find(EXTENSION, statement.sql())
+                .map(found -> named(Kind.EXTENSION, found.get(1) + "." + found.get(0))))
+        .flatMap(each -> each);
   }
 
   /** The definitions have no OID for it. */
-  private static WantedObject named(Kind kind, String name, String role) {
-    Name key = new Name((name + role).hashCode(), Name.Namespace.SCHEMA, name, role, "");
-    return new ObjectDefinition(key, List.of()).wanted(kind, false);
+  private static WantedObject named(Kind kind, String name) {
+    Name key = new Name(name.hashCode(), Name.Namespace.SCHEMA, name, "", "");
+    return new ObjectDefinition(key, List.of(), List.of()).wanted(kind, false);
+  }
+
+  private static Stream<WantedObject> ofBinding(Binding binding) {
+    if (binding.id() == 0) {
+      return Stream.empty();
+    }
+    List<String> types =
+        binding.kind() == Binding.Form.CHECK
+            ? List.of(binding.name())
+            : SqlText.find(OPERANDS, binding.name())
+                .flatMap(List::stream)
+                .filter(type -> !type.equals("NONE"))
+                .toList();
+    if (types.stream().anyMatch(type -> first(DROPPED, type).findAny().isPresent())) {
+      return Stream.empty();
+    }
+    Name key =
+        new Name(binding.id(), Name.Namespace.SCHEMA, binding.name(), "", binding.arguments());
+    return Stream.of(
+        new ObjectDefinition(key, List.of(), List.of(binding))
+            .wanted(
+                Kind.valueOf(binding.kind().name()),
+                binding.body(),
+                new Hook(types, binding.result(), binding.options()),
+                ""));
   }
 
   /** Empty for a sequence and a trigger's function, which no reader can use. */
@@ -105,22 +133,70 @@ record ObjectDefinition(Name name, List<Statement> statements) {
   private WantedObject wanted(Kind kind, boolean isOutdated) {
     String sql = kind == Kind.TYPE ? sql(Stage.FOUNDATION).findFirst().orElse("") : code();
     String obstacle = isOutdated ? "its last change could not be printed yet" : obstacle(sql);
+    return wanted(kind, sql, Hook.NONE, obstacle);
+  }
+
+  private WantedObject wanted(Kind kind, String printed, Hook hook, String unprintable) {
+    AdaptedSql adapted = AdaptedSql.of(printed);
+    String obstacle = unprintable.isEmpty() ? adapted.obstacle() : unprintable;
     List<Policy> policies = policies();
-    String text = sql + policies.stream().map(Policy::condition).collect(Collectors.joining(" "));
+    String conditions = policies.stream().map(Policy::condition).collect(Collectors.joining(" "));
+    String text = printed + conditions;
     return new WantedObject(
         name.owner(),
         kind,
         name.name(),
         name.arguments(),
         name.role(),
-        sql,
-        first(LANGUAGE, sql).map(SqlText::unquoted).findFirst().orElse(""),
+        adapted.sql(),
+        adapted.sql().equals(printed) ? "" : printed,
+        searchPath(),
+        bindings(Binding.Form.SIGNATURE)
+            .map(each -> List.of(each.arguments(), each.result()))
+            .findFirst()
+            .orElse(List.of()),
+        first(LANGUAGE, printed).map(SqlText::unquoted).findFirst().orElse(""),
+        bindings(Binding.Form.USE)
+            .map(use -> SqlText.unquoted(use.name()))
+            .distinct()
+            .sorted()
+            .toList(),
+        kind == Kind.VIEW || kind == Kind.ROUTINE || !policies.isEmpty() ? traits(text) : List.of(),
+        hook,
         obstacle.isEmpty() ? grants(kind) : List.of(),
         unfiltered(),
         policies,
         SqlText.printedNames(text),
         first(LITERAL_TYPE, text).distinct().toList(),
-        obstacle);
+        obstacle,
+        AdaptedSql.of(conditions).obstacle());
+  }
+
+  private Stream<Binding> bindings(Binding.Form kind) {
+    return bindings.stream().filter(each -> each.kind() == kind);
+  }
+
+  private String searchPath() {
+    return bindings.stream()
+        .map(Binding::path)
+        .filter(path -> !path.isEmpty())
+        .distinct()
+        .sorted()
+        .map(path -> path + ", ")
+        .collect(Collectors.joining("", "pg_catalog, ", "pg_temp"));
+  }
+
+  private static List<Trait> traits(String text) {
+    return Stream.of(Trait.values())
+        .filter(
+            trait ->
+                switch (trait) {
+                  case CODE -> true;
+                  case LATE_BINDING -> PARSES_LATE.matcher(text).find();
+                  case OWN_TYPES -> OWN_TYPE.matcher(text).find();
+                  case SETTINGS -> READS_SETTING.matcher(text).find();
+                })
+        .toList();
   }
 
   private String obstacle(String sql) {
@@ -180,7 +256,7 @@ record ObjectDefinition(Name name, List<Statement> statements) {
                 new Policy(
                     found.get(0).equals("PERMISSIVE"),
                     first(ROLE, found.get(1)).map(ObjectDefinition::role).toList(),
-                    found.get(2),
+                    AdaptedSql.of(found.get(2)).sql(),
                     first(SUBQUERY, found.get(2)).findAny().isPresent()))
         .toList();
   }

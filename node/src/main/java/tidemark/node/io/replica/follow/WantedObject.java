@@ -9,11 +9,16 @@ import java.util.List;
  * @param object its OID on the source
  * @param name qualified and quoted, without a routine's {@code arguments}
  * @param sql the statement that creates a view, routine or type
+ * @param printed that statement as the source has it, if {@link AdaptedSql} has changed it
+ * @param searchPath the one to run it with
+ * @param signature a routine's inputs and its result type, for its stub
+ * @param calls the names of the users' functions and operators that it calls on the source
  * @param grants those to read, call or use it
  * @param unfiltered the roles to which a table's row security does not apply
  * @param mentions the qualified names in its statement or policies
  * @param literalTypes the types of their constants that are not built in
  * @param obstacle why it cannot be carried
+ * @param policyObstacle why a table's policies cannot
  */
 record WantedObject(
     int object,
@@ -22,13 +27,20 @@ record WantedObject(
     String arguments,
     String owner,
     String sql,
+    String printed,
+    String searchPath,
+    List<String> signature,
     String language,
+    List<String> calls,
+    List<Trait> traits,
+    Hook hook,
     List<Grant> grants,
     List<String> unfiltered,
     List<Policy> policies,
     List<String> mentions,
     List<String> literalTypes,
-    String obstacle) {
+    String obstacle,
+    String policyObstacle) {
 
   enum Kind {
     SCHEMA,
@@ -37,14 +49,35 @@ record WantedObject(
     TABLE,
     VIEW,
     ROUTINE,
-    /**
-     * A domain whose constraints are missing. For this and the next two, see {@code doubts.sql}.
-     */
-    UNCHECKED_DOMAIN,
-    /** A type for which the source has a cast or an operator of its own. */
-    OVERLOADED_TYPE,
-    /** A custom setting of the source's database, for its {@code owner} or for all. */
-    SETTING
+    /** For this and the next two, see {@code hooks.sql}. */
+    CAST,
+    OPERATOR,
+    CHECK,
+    /** See {@code same-meaning.sql}. */
+    PREREQUISITE,
+    /** Stands for those of all roles; see {@code role-settings.sql}. */
+    SETTINGS
+  }
+
+  /** What a definition may depend on without naming it. */
+  enum Trait {
+    /** It has a query or an expression. */
+    CODE,
+    /** Some of its text is parsed only when it runs. */
+    LATE_BINDING,
+    /** It may make a value of a user's type: it is a routine, or has a conversion to one. */
+    OWN_TYPES,
+    /** It reads a setting. */
+    SETTINGS
+  }
+
+  /**
+   * The rest of a {@link tidemark.node.io.definitions.Definitions.Binding}.
+   *
+   * @param types those of a cast or an operator, or a check's domain
+   */
+  record Hook(List<String> types, String result, String options) {
+    static final Hook NONE = new Hook(List.of(), "", "");
   }
 
   record ObjectKey(int object, Kind kind) {}

@@ -8,11 +8,11 @@ BEGIN
     SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace
     WHERE nspname ~ '^tidemark_retired_'
       AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
-    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, source_roles, replaced_views}'::text[])
+    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, source_roles, extra_memberships, replaced_views}'::text[])
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, lsn, floor, is_long_transaction, refuse_newer_plan, readable, not_quarantined, refuse_feeding, holds_here,
         incarnation, is_exempt, standing, standing_planning, require_standing, roles_of, may_read_through,
-        refuse_replaced_views, create_index, drop_index}'::text[])
+        refuse_replaced_views, has_source_role, is_own_session, refuse_null, refuse_missing, create_index, drop_index}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

@@ -6,9 +6,14 @@ SELECT tidemark.lsn(),
     (SELECT concat(count(*), ' ', sum(xmin::text::int8))
      FROM (
        SELECT xmin FROM pg_auth_members UNION ALL SELECT xmin FROM tidemark.source_roles
-       UNION ALL SELECT xmin FROM pg_extension UNION ALL SELECT xmin FROM pg_db_role_setting WHERE setconfig::text LIKE '%.%=%') versions),
+       UNION ALL SELECT xmin FROM pg_extension UNION ALL SELECT xmin FROM pg_db_role_setting
+       UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+       UNION ALL SELECT xmin FROM pg_opclass WHERE oid >= 16384
+       UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'pg_catalog'::regnamespace
+         AND EXISTS (SELECT FROM tidemark_data.followed WHERE kind = 'PREREQUISITE' AND problem IS NOT NULL)) versions),
+    (SELECT count(*) FROM tidemark_data.newly_absent),
     -- The object counts too, since the holder of its name may come and go between two polls.
     (SELECT sum(hashtextextended(concat(wanted, tidemark_data.holder_of(wanted)) COLLATE "C", 0))
-     FROM tidemark_data.followed WHERE problem IS NOT NULL)),
+     FROM tidemark_data.followed WHERE problem IS NOT NULL AND kind IN ('TABLE', 'VIEW', 'TYPE', 'ROUTINE'))),
   EXISTS (SELECT FROM tidemark_data.followed WHERE due_at <= (SELECT tidemark.lsn())),
   EXISTS (SELECT FROM tidemark_data.spent)

@@ -7,16 +7,24 @@
 -- "formers" are its earlier views, which users have built on (see FormerViews).
 -- "since" and "limits" are what a table's view was last made with.
 -- "rebinds": it uses something that has been replaced. "due_at": the LSN from which it has to be looked at again.
+-- "is_absent": it is a table that is not replicated. For "blocks", see note_lack().
 CREATE TABLE tidemark_data.followed (
   object int4, kind text, wanted jsonb, made text, made_name text, relation regclass, routine regprocedure, type regtype,
   granted jsonb NOT NULL DEFAULT '[]', own_grants jsonb NOT NULL DEFAULT '[]', formers regclass[], since int8,
-  limits jsonb, rebinds bool NOT NULL DEFAULT false, due_at int8, problem text, PRIMARY KEY (object, kind));
+  limits jsonb, rebinds bool NOT NULL DEFAULT false, due_at int8, problem text,
+  is_absent bool NOT NULL DEFAULT false, blocks text[], PRIMARY KEY (object, kind));
 CREATE INDEX ON tidemark_data.followed (relation);
 CREATE INDEX ON tidemark_data.followed (routine);
 CREATE INDEX ON tidemark_data.followed (type);
 CREATE INDEX ON tidemark_data.followed (kind, (wanted ->> 'name'));
 CREATE INDEX ON tidemark_data.followed (due_at) WHERE due_at IS NOT NULL;
-CREATE INDEX ON tidemark_data.followed (object) WHERE problem IS NOT NULL;
+CREATE INDEX ON tidemark_data.followed (object) WHERE problem IS NOT NULL OR is_absent;
+
+-- The tables that have ceased to be replicated, though the source has not changed them.
+CREATE VIEW tidemark_data.newly_absent AS
+SELECT object FROM tidemark_data.followed
+WHERE kind = 'TABLE' AND NOT is_absent AND wanted IS NOT NULL AND due_at IS NULL
+  AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relnamespace <> (SELECT to_regnamespace('tidemark_retired_views')));
 
 -- What has been replaced, and is dropped once no reader uses it.
 CREATE TABLE tidemark_data.spent (relation regclass, routine regprocedure, type regtype);
@@ -25,15 +33,22 @@ CREATE TABLE tidemark_data.spent (relation regclass, routine regprocedure, type 
 CREATE TABLE tidemark_data.following AS SELECT ''::text AS mark;
 
 CREATE VIEW tidemark.not_carried AS
-SELECT CASE kind WHEN 'TABLE' THEN 'access to table' WHEN 'SCHEMA' THEN 'access to schema' ELSE lower(kind) END AS kind,
+SELECT CASE kind WHEN 'TABLE' THEN 'access to table' WHEN 'SCHEMA' THEN 'access to schema'
+    WHEN 'CHECK' THEN 'check of domain' ELSE lower(kind) END AS kind,
   concat(wanted ->> 'name', CASE kind WHEN 'ROUTINE' THEN '(' || (wanted ->> 'arguments') || ')' END) AS name,
   problem AS reason
-FROM tidemark_data.followed WHERE problem IS NOT NULL AND kind NOT IN ('EXTENSION', 'TYPE');
+FROM tidemark_data.followed WHERE problem IS NOT NULL AND kind NOT IN ('EXTENSION', 'TYPE', 'PREREQUISITE')
+UNION ALL
+SELECT 'grants to role', quote_ident(role),
+  format('on the source it does not have these members; run on the replica: REVOKE %I FROM %s', role,
+    string_agg(quote_ident(member), ', ' ORDER BY member))
+FROM tidemark.extra_memberships GROUP BY role
+HAVING EXISTS (SELECT FROM tidemark_data.followed WHERE wanted -> 'grants' @> jsonb_build_array(jsonb_build_object('role', role)));
 
 -- Null if the object is not here, or has been dropped by hand.
 CREATE FUNCTION tidemark_data.present(f tidemark_data.followed) RETURNS oid LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN CASE f.kind
+  RETURN CASE CASE WHEN f.kind IN ('CAST', 'OPERATOR', 'CHECK') THEN 'ROUTINE' ELSE f.kind END
     WHEN 'ROUTINE' THEN (SELECT oid FROM pg_proc WHERE oid = f.routine)
     WHEN 'TYPE' THEN (SELECT oid FROM pg_type WHERE oid = f.type)
     WHEN 'SCHEMA' THEN to_regnamespace(f.made_name)::oid
@@ -55,12 +70,16 @@ BEGIN
     ELSE (SELECT oid FROM pg_class WHERE (relname, relnamespace) = (parts[2], space)) END;
 END $$;
 
--- The views, routines, types and other objects that use an object, or its row type.
+-- The views, routines, types and other objects that use an object, or its row type. A wrapper counts as one with the
+-- cast, operator or check that calls it (hooks.sql).
 CREATE FUNCTION tidemark_data.users_of(kind text, id oid) RETURNS SETOF oid LANGUAGE plpgsql ROWS 2 AS $$
 BEGIN
   RETURN QUERY SELECT DISTINCT dependent
   FROM (
       SELECT 'pg_proc'::regclass, id WHERE kind = 'ROUTINE'
+      UNION ALL
+      SELECT classid, objid FROM pg_depend
+      WHERE (refclassid, refobjid, classid) = ('pg_proc'::regclass, id, 'pg_operator'::regclass) AND kind = 'ROUTINE'
       UNION ALL
       SELECT part.* FROM pg_type y,
         LATERAL (VALUES ('pg_class'::regclass, typrelid), ('pg_type', y.oid), ('pg_type', typarray)) part
@@ -70,6 +89,9 @@ BEGIN
       SELECT CASE classid
         WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
         WHEN 'pg_class'::regclass THEN (SELECT CASE relkind WHEN 'c' THEN reltype ELSE oid END FROM pg_class WHERE oid = objid)
+        WHEN 'pg_operator'::regclass THEN (SELECT oprcode::oid FROM pg_operator WHERE oid = objid)
+        WHEN 'pg_cast'::regclass THEN (SELECT nullif(castfunc, 0) FROM pg_cast WHERE oid = objid)
+        WHEN 'pg_constraint'::regclass THEN (SELECT oid FROM pg_constraint WHERE oid = objid AND contypid = 0)
         ELSE objid END
       FROM pg_depend WHERE refclassid = catalog AND refobjid = part AND deptype = 'n' OFFSET 0) found(dependent)
   WHERE dependent <> id;
@@ -103,7 +125,7 @@ CREATE FUNCTION tidemark_data.owner_for(source_role name) RETURNS name LANGUAGE 
 BEGIN
   RETURN CASE
     WHEN (SELECT superuser FROM tidemark.source_roles WHERE name = source_role) THEN 'tidemark_as_superuser'
-    WHEN EXISTS (
+    WHEN NOT EXISTS (SELECT FROM tidemark.extra_memberships WHERE role = source_role) AND EXISTS (
       SELECT FROM pg_roles r WHERE rolname = source_role AND NOT EXISTS (
         SELECT FROM pg_roles strong
         WHERE (strong.rolsuper OR strong.rolcreaterole OR strong.rolreplication OR strong.rolbypassrls
@@ -121,7 +143,7 @@ BEGIN
     SELECT coalesce(jsonb_agg(DISTINCT jsonb_build_object('role', grantee, 'column', "column")), '[]')
     FROM jsonb_to_recordset(wanted -> 'grants') given(role name, "column" text),
       LATERAL (
-        SELECT role WHERE role <> 'tidemark_views' AND NOT role ^@ 'tidemark_as_'
+        SELECT tidemark_data.heirs_of(role) WHERE role <> 'tidemark_views' AND NOT role ^@ 'tidemark_as_'
         UNION ALL SELECT stand_in FROM tidemark.source_roles WHERE has_stand_in AND role = ANY (member_of)) here(grantee)
     WHERE grantee = 'public' OR (SELECT NOT rolsuper FROM pg_roles WHERE rolname = grantee));
 END $$;
@@ -173,7 +195,7 @@ BEGIN
 END $$;
 
 -- Parsing a definition runs no code but what reads its literals, and that can be a domain's check. So the type of each
--- literal has to be one that no other role can alter or replace, with no check in it.
+-- literal has to be one that no other role can alter or replace, with no check in it but those of hooks.sql.
 CREATE FUNCTION tidemark_data.require_harmless_literals(wanted jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   suspect regtype;
@@ -196,7 +218,9 @@ BEGIN
     OR NOT pg_has_role(
       CASE nspowner WHEN 'pg_database_owner'::regrole THEN (SELECT datdba FROM pg_database WHERE datname = current_database())
         ELSE nspowner END, current_user, 'USAGE')
-    OR EXISTS (SELECT FROM pg_constraint WHERE contypid = id));
+    OR EXISTS (
+      SELECT FROM pg_constraint c WHERE contypid = id AND NOT EXISTS (
+        SELECT FROM pg_depend JOIN tidemark_data.followed ON routine = refobjid WHERE (classid, objid) = (c.tableoid, c.oid) AND kind = 'CHECK')));
   IF FOUND THEN
     RAISE 'its constant of type % could run another role''s code with Tidemark''s rights', suspect;
   END IF;
@@ -226,8 +250,11 @@ BEGIN
         FROM tidemark_data.followed f WHERE routine = refobjid LIMIT 1)
       WHEN 'pg_type'::regclass THEN (
         SELECT pg_has_role(y.typowner, current_user, 'USAGE')
+            AND NOT EXISTS (SELECT FROM tidemark_data.stubs WHERE relation = coalesce(e.typrelid, y.typrelid))
           OR (SELECT true FROM tidemark_data.followed WHERE relation = coalesce(e.typrelid, y.typrelid) LIMIT 1)
         FROM pg_type y LEFT JOIN pg_type e ON e.oid = y.typelem WHERE y.oid = refobjid)
+      WHEN 'pg_operator'::regclass THEN (
+        SELECT true FROM pg_operator o JOIN tidemark_data.followed f ON routine = oprcode::oid WHERE o.oid = refobjid AND f.kind = 'OPERATOR')
       ELSE refclassid IN ('pg_namespace'::regclass, 'pg_language'::regclass, 'pg_collation'::regclass) END IS NOT TRUE;
   IF FOUND THEN
     RAISE 'it would use %, which may not be what that name means on the source', stranger;
@@ -278,6 +305,7 @@ BEGIN
       CONTINUE WHEN EXISTS (SELECT FROM tidemark_data.users_of(due.kind, due.id));
       IF tidemark_data.target(due.kind, due.id) <> due.kind || ' ' || due.id THEN
         BEGIN
+          PERFORM tidemark_data.drop_hook(due.id) WHERE due.kind = 'ROUTINE';
           EXECUTE 'DROP ' || tidemark_data.target(due.kind, due.id);
         EXCEPTION WHEN OTHERS THEN
           CONTINUE;
@@ -320,6 +348,12 @@ BEGIN
   IF word = 'TABLE' THEN
     PERFORM tidemark_data.set_filter(f.routine, f.limits, NULL, NULL);
     UPDATE tidemark_data.followed SET made = NULL, due_at = 0 WHERE (object, kind) = (source_oid, word);
+    RETURN;
+  ELSIF tidemark_data.is_hook(word) THEN
+    UPDATE tidemark_data.followed SET made = NULL, routine = NULL, due_at = 0 WHERE (object, kind) = (source_oid, word);
+    PERFORM tidemark_data.withdraw(object, kind) FROM tidemark_data.followed_users_of('ROUTINE', id);
+    PERFORM tidemark_data.detach_hook(f);
+    INSERT INTO tidemark_data.spent (routine) SELECT id WHERE id IS NOT NULL;
     RETURN;
   END IF;
   UPDATE tidemark_data.followed
@@ -377,6 +411,9 @@ BEGIN
   LOOP
     PERFORM tidemark_data.move_aside(holder.kind, holder.id);
   END LOOP;
+  PERFORM tidemark_data.remove_stub(s) FROM tidemark_data.stubs s WHERE relation::text = type_name;
+  UPDATE tidemark_data.followed SET rebinds = true
+  WHERE tidemark_data.is_hook(kind) AND wanted -> 'hook' -> 'types' ?| ARRAY[type_name, type_name || '[]'];
 END $$;
 
 -- Whether an index, a check or an event trigger may call the function, as whoever writes a table or runs DDL.
@@ -396,10 +433,11 @@ END $$;
 CREATE FUNCTION tidemark_data.is_copy_of(wanted jsonb, holder oid) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   same bool;
+  printed text := coalesce(nullif(wanted ->> 'printed', ''), wanted ->> 'sql');
 BEGIN
   IF wanted ->> 'kind' = 'ROUTINE' THEN
     RETURN (
-      SELECT CASE WHEN prokind <> 'a' THEN starts_with(wanted ->> 'sql', pg_get_functiondef(oid)) END
+      SELECT CASE WHEN prokind <> 'a' THEN starts_with(printed, pg_get_functiondef(oid)) END
         AND (pg_has_role(proowner, current_user, 'USAGE') OR pg_get_userbyid(proowner) = wanted ->> 'owner')
       FROM pg_proc WHERE oid = holder) IS TRUE;
   ELSIF NOT EXISTS (
@@ -407,7 +445,7 @@ BEGIN
         AND (pg_has_role(relowner, current_user, 'USAGE') OR pg_get_userbyid(relowner) = wanted ->> 'owner')) THEN
     RETURN false;
   END IF;
-  EXECUTE 'CREATE VIEW tidemark_data.compared' || substr(wanted ->> 'sql', length('CREATE VIEW ' || (wanted ->> 'name')) + 1);
+  EXECUTE 'CREATE VIEW tidemark_data.compared' || substr(printed, length('CREATE VIEW ' || (wanted ->> 'name')) + 1);
   same := pg_get_viewdef(to_regclass('tidemark_data.compared')) = pg_get_viewdef(holder);
   RAISE SQLSTATE 'TM000';
 EXCEPTION WHEN SQLSTATE 'TM000' THEN
@@ -419,9 +457,12 @@ CREATE FUNCTION tidemark_data.define(f tidemark_data.followed, owner name) RETUR
 DECLARE
   parts name[] := parse_ident(f.wanted ->> 'name');
   id oid := tidemark_data.present(f);
-  holder oid := tidemark_data.holder_of(f.wanted);
+  holder oid;
   replacing text := regexp_replace(f.wanted ->> 'sql', '^CREATE (OR REPLACE )?', 'CREATE OR REPLACE ');
 BEGIN
+  PERFORM tidemark_data.remove_stub(s) FROM tidemark_data.stubs s
+  WHERE (object, kind) = (f.object, f.kind) OR (SELECT tidemark_data.holder_of(f.wanted)) IN (relation, routine);
+  holder := tidemark_data.holder_of(f.wanted);
   IF f.kind = 'TYPE' AND holder IS DISTINCT FROM id
     AND (SELECT pg_has_role(typowner, current_user, 'USAGE') FROM pg_type WHERE oid = holder) THEN
     PERFORM tidemark_data.withdraw(f.object, f.kind);
@@ -432,8 +473,11 @@ BEGIN
     RAISE 'Tidemark''s role is no superuser, and so cannot give it another owner';
   ELSIF (SELECT NOT lanpltrusted FROM pg_language WHERE lanname = f.wanted ->> 'language') THEN
     RAISE 'its language is not trusted';
+  ELSIF f.wanted ->> 'language' NOT IN ('', 'sql', 'plpgsql') THEN
+    RAISE 'its language could catch an error that only the replica raises, and then give another answer';
   END IF;
-  PERFORM tidemark_data.require_no_doubt(f.wanted), tidemark_data.hold_schemas(parts[1:1]), tidemark_data.require_harmless_literals(f.wanted);
+  PERFORM tidemark_data.require_nothing_lacking(f.wanted), tidemark_data.hold_schemas(parts[1:1]),
+    tidemark_data.require_harmless_literals(f.wanted);
   IF id IS NOT NULL AND holder IS NULL AND f.kind <> 'TYPE' AND f.made_name <> f.wanted ->> 'name'
     AND (CASE f.kind WHEN 'VIEW' THEN tidemark_data.try_lock(id) ELSE true END) THEN
     EXECUTE format('ALTER %s SET SCHEMA %I', tidemark_data.target(f.kind, id), parts[1]);
@@ -460,14 +504,14 @@ BEGIN
   END IF;
   IF id IS NOT NULL THEN
     BEGIN
-      EXECUTE replacing;
+      PERFORM tidemark_data.run_printed(replacing, f.wanted);
     EXCEPTION WHEN invalid_table_definition OR invalid_function_definition OR wrong_object_type THEN
       PERFORM tidemark_data.withdraw(f.object, f.kind);
       id := NULL;
     END;
   END IF;
   IF id IS NULL THEN
-    EXECUTE f.wanted ->> 'sql';
+    PERFORM tidemark_data.run_printed(f.wanted ->> 'sql', f.wanted);
     id := tidemark_data.holder_of(f.wanted);
     PERFORM tidemark.make_private(id) WHERE f.kind = 'VIEW';
     PERFORM tidemark_data.change_grants(f.kind, id, coalesce(jsonb_agg(each), '[]'), '[]') FROM tidemark_data.grants_on(f.kind, id) each;
@@ -480,6 +524,7 @@ BEGIN
     EXECUTE format('ALTER %s OWNER TO %I', tidemark_data.target(f.kind, id), owner);
   END IF;
   PERFORM tidemark_data.read_as_owner(f.object, id, replacing, owner) WHERE f.kind = 'VIEW';
+  PERFORM tidemark_data.require_same_calls(f.kind, id, f.wanted) WHERE f.kind <> 'TYPE';
   PERFORM tidemark_data.require_sources_objects(f.kind, id), tidemark_data.require_same_schemas(parts[1:1]);
   RETURN id;
 END $$;
@@ -551,6 +596,8 @@ BEGIN
   IF f.kind IN ('TABLE', 'SCHEMA') THEN
     PERFORM tidemark_data.change_grants(f.kind, tidemark_data.present(f), f.granted, '[]');
     PERFORM tidemark_data.spend_filter(f.routine);
+  ELSIF f.blocks IS NOT NULL THEN
+    PERFORM tidemark_data.note_lack(f, NULL, f.blocks);
   ELSE
     UPDATE tidemark_data.followed
     SET (made_name, relation, routine, granted, own_grants, formers) = (f.made_name, f.relation, f.routine, f.granted, f.own_grants, f.formers)
@@ -574,13 +621,17 @@ BEGIN
   SELECT (each ->> 'object')::int4, each ->> 'kind', each, 0 FROM jsonb_array_elements(objects) each
   ON CONFLICT (object, kind) DO UPDATE SET wanted = excluded.wanted, due_at = 0,
     made = CASE WHEN NOT f.rebinds AND f.kind <> 'TABLE' THEN f.made END
-  WHERE f.wanted - 'doubt' IS DISTINCT FROM excluded.wanted;
+  WHERE f.wanted IS DISTINCT FROM excluded.wanted;
 END $$;
 
 -- For when roles have changed, here or on the source, or what could not be made may have become possible.
 CREATE FUNCTION tidemark_data.reconsider(retries bool) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE tidemark_data.followed SET due_at = 0 WHERE problem IS NOT NULL AND retries;
+  IF retries THEN
+    PERFORM tidemark_data.find_extra_memberships();
+    UPDATE tidemark_data.followed SET due_at = 0
+    WHERE problem IS NOT NULL OR kind IN ('SETTINGS', 'PREREQUISITE') OR object IN (TABLE tidemark_data.newly_absent);
+  END IF;
   WITH list AS MATERIALIZED (
     SELECT grants, tidemark_data.grants_for(jsonb_build_object('grants', grants)) AS here
     FROM (SELECT DISTINCT wanted -> 'grants' FROM tidemark_data.followed) lists(grants)
@@ -637,20 +688,21 @@ DECLARE
   made_names text[];
   is_last_try bool := false;
   is_ahead bool;
-  given_up int4[] := ARRAY[]::int4[];
+  was_due bool;
+  given_up text[] := ARRAY[]::text[];
 BEGIN
   -- One call takes a transaction's whole share of the lock table, and publishing may have made it.
   PERFORM tidemark_data.release_names(lsn)
   WHERE tidemark_data.holds_names()
     AND current_setting('tidemark.released_names', true) IS DISTINCT FROM concat(pg_current_xact_id_if_assigned(), ' ', lsn);
+  PERFORM tidemark_data.find_extra_memberships() FROM tidemark_data.followed WHERE kind = 'SETTINGS' AND due_at IS NOT NULL;
   PERFORM tidemark_data.begin_following();
-  PERFORM tidemark_data.review_doubts(true) WHERE EXISTS (SELECT FROM tidemark_data.followed WHERE problem IS NOT NULL);
   LOOP
     made_names := NULL;
     FOR due IN
-      SELECT object, kind FROM tidemark_data.followed WHERE due_at <= lsn AND object <> ALL (given_up)
+      SELECT object, kind FROM tidemark_data.followed WHERE due_at <= lsn AND kind || object <> ALL (given_up)
       ORDER BY wanted IS NOT NULL, kind <> 'SCHEMA', kind <> 'TABLE', made IS NULL,
-        array_position(ARRAY['EXTENSION', 'TYPE', 'ROUTINE'], kind), object::oid
+        array_position(ARRAY['SETTINGS', 'EXTENSION', 'PREREQUISITE', 'TYPE', 'CHECK', 'CAST', 'OPERATOR', 'ROUTINE'], kind), object::oid
     LOOP
       IF most <= 0 THEN
         RETURN false;
@@ -663,9 +715,12 @@ BEGIN
           PERFORM tidemark_data.follow_drop(f);
         ELSIF f.kind = 'SCHEMA' THEN
           PERFORM tidemark_data.follow_schema(f);
-        ELSIF f.kind IN ('UNCHECKED_DOMAIN', 'OVERLOADED_TYPE', 'SETTING') THEN
-          UPDATE tidemark_data.followed SET due_at = NULL WHERE (object, kind) = (f.object, f.kind);
-          CONTINUE;
+        ELSIF tidemark_data.is_hook(f.kind) THEN
+          PERFORM tidemark_data.follow_hook(f);
+        ELSIF f.kind = 'PREREQUISITE' THEN
+          PERFORM tidemark_data.follow_prerequisite(f);
+        ELSIF f.kind = 'SETTINGS' THEN
+          PERFORM tidemark_data.follow_settings(f);
         ELSIF f.kind = 'EXTENSION' THEN
           PERFORM tidemark_data.follow_extension(f);
         ELSE
@@ -673,9 +728,9 @@ BEGIN
         END IF;
         most := most - (f.kind IN ('VIEW', 'TYPE', 'ROUTINE') OR f.limits IS NOT NULL)::int;
         IF (SELECT problem IS NOT NULL FROM tidemark_data.followed WHERE (object, kind) = (f.object, f.kind)) THEN
-          given_up := given_up || f.object;
+          given_up := given_up || (f.kind || f.object);
         ELSE
-          made_names := made_names || (f.wanted ->> 'name');
+          made_names := made_names || CASE WHEN f.kind NOT IN ('CAST', 'OPERATOR', 'PREREQUISITE', 'SETTINGS') THEN f.wanted ->> 'name' END;
         END IF;
       EXCEPTION
         WHEN lock_not_available OR deadlock_detected OR disk_full THEN
@@ -693,14 +748,15 @@ BEGIN
             PERFORM tidemark_data.withdraw(f.object, f.kind)
             WHERE f.kind IN ('VIEW', 'ROUTINE', 'TYPE') AND NOT (is_ahead AND f.rebinds AND f.made IS NOT NULL);
             UPDATE tidemark_data.followed SET due_at = CASE WHEN is_ahead THEN lsn END WHERE (object, kind) = (f.object, f.kind);
-            given_up := given_up || f.object;
+            given_up := given_up || (f.kind || f.object);
           END IF;
       END;
     END LOOP;
-    IF NOT FOUND THEN
-      EXIT WHEN NOT tidemark_data.review_doubts(false);
-    END IF;
-    is_last_try := made_names IS NULL;
+    was_due := FOUND;
+    UPDATE tidemark_data.followed SET due_at = 0
+    WHERE tidemark_data.is_hook(kind) AND kind || object <> ALL (given_up) AND substr(made, 33) <> tidemark_data.types_of(wanted)::text;
+    EXIT WHEN NOT was_due AND NOT FOUND;
+    is_last_try := made_names IS NULL AND NOT FOUND;
     UPDATE tidemark_data.followed SET due_at = 0
     WHERE problem IS NOT NULL AND due_at IS NULL
       AND EXISTS (SELECT FROM unnest(made_names) name WHERE name <> wanted ->> 'name' AND wanted -> 'mentions' ? name);
@@ -709,7 +765,7 @@ BEGIN
       AND made IS DISTINCT FROM to_regnamespace(wanted ->> 'name')::oid::text;
   END LOOP;
   PERFORM tidemark_data.drop_spent();
-  RETURN true;
+  RETURN tidemark_data.follow_stubs(most);
 END $$;
 
 -- For a promotion; see CarriedObjects. Returns false if it has to go on in another transaction.
@@ -731,12 +787,14 @@ BEGIN
     FROM (
       SELECT * FROM tidemark_data.followed
       WHERE kind <> 'TABLE' AND num_nonnulls(relation, routine, type) > 0
-        AND (SELECT pg_has_role(proowner, current_user, 'USAGE') FROM pg_proc WHERE oid = routine) IS NOT TRUE -- The operator's.
+        -- Not those that the operator has vouched for.
+        AND (SELECT pg_has_role(proowner, current_user, 'USAGE') FROM pg_proc WHERE oid = routine AND kind = 'ROUTINE') IS NOT TRUE
       LIMIT most) made;
   END IF;
   IF FOUND THEN
     RETURN false;
   END IF;
+  PERFORM tidemark_data.remove_stub(s) FROM tidemark_data.stubs s;
   spent := (SELECT count(*) FROM tidemark_data.spent);
   PERFORM tidemark_data.drop_spent();
   RETURN spent = (SELECT count(*) FROM tidemark_data.spent);

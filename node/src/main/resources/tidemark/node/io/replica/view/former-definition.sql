@@ -9,9 +9,9 @@ SELECT format(
          WHEN (new.atttypid, new.atttypmod, new.attcollation) = (old.atttypid, old.atttypmod, old.attcollation)
            THEN quote_ident(new.attname)
          ELSE format(
-           'tidemark_retired_views.missing_column(NULL::%1$s, %2$L, %3$L)::%1$s%4$s',
+           'tidemark_retired_views.missing_column(%5$s, %2$L, %3$L)::%1$s%4$s',
            format_type(old.atttypid, old.atttypmod), table_name, old.attname,
-           tidemark_data.collate_clause(old.attcollation)) END
+           tidemark_data.collate_clause(old.attcollation), tidemark_data.null_of(old.atttypid)) END
        || ' AS ' || quote_ident(old.attname),
      ', '
      ORDER BY old.attnum)

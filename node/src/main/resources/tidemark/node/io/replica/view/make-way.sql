@@ -7,6 +7,12 @@ BEGIN
     THEN ' COLLATE ' || id::regcollation END;
 END $$;
 
+-- A null of a type, as SQL that the planner makes a constant of. A cast would run a domain's checks.
+CREATE FUNCTION tidemark_data.null_of(type regtype) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN format(CASE (SELECT typtype FROM pg_type WHERE oid = type) WHEN 'd' THEN '(NULL::%s[])[1]' ELSE 'NULL::%s' END, type);
+END $$;
+
 -- The statement that makes a view refuse every reader, and depend on no table. It may have no columns.
 CREATE FUNCTION tidemark_data.suspension(view regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN

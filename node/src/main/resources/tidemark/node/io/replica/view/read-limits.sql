@@ -4,10 +4,12 @@ CREATE FUNCTION tidemark.is_exempt(limits jsonb, reader name) RETURNS boolean LA
 BEGIN
   RETURN pg_has_role(reader, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark_data'), 'USAGE') OR (
     SELECT bool_and(
-      EXISTS (SELECT FROM unnest(exempt) role WHERE pg_has_role(reader, to_regrole(quote_ident(role))::oid, 'USAGE'))
+      EXISTS (
+        SELECT FROM unnest(exempt) role
+        WHERE CASE WHEN pg_has_role(reader, to_regrole(quote_ident(role))::oid, 'USAGE') THEN role = ANY (tidemark.roles_of(reader)) END)
       OR CASE kind
         WHEN 'ROW_SECURITY' THEN (SELECT rolbypassrls FROM pg_roles WHERE rolname = reader)
-        ELSE pg_has_role(reader, 'pg_read_all_data', 'USAGE') END)
+        ELSE pg_has_role(reader, 'pg_read_all_data', 'USAGE') AND 'pg_read_all_data' = ANY (tidemark.roles_of(reader)) END)
     FROM jsonb_to_recordset(limits) each(kind text, exempt text[]));
 END $$;
 

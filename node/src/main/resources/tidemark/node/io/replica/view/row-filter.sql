@@ -6,6 +6,9 @@
 -- any other by those here.
 CREATE FUNCTION tidemark.roles_of(reader name) RETURNS text[] LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
+  IF reader = current_setting('role') AND EXISTS (SELECT FROM tidemark.extra_memberships WHERE (role, member) = (reader, session_user)) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('%I is not a member of %I on the source', session_user, reader);
+  END IF;
   RETURN 'public'::text || coalesce(
     (SELECT member_of FROM tidemark.source_roles WHERE reader IN (name, stand_in)),
     ARRAY(SELECT rolname FROM pg_roles WHERE pg_has_role(reader, oid, 'USAGE')))::text[];
@@ -145,9 +148,9 @@ BEGIN
   SELECT (
       SELECT string_agg(
         CASE WHEN NOT rule ? 'column_readers' OR readers @> (rule -> 'column_readers') THEN quote_ident(attname) ELSE format(
-          'CASE WHEN %s[2] OR %s THEN %I ELSE tidemark_data.refuse_column(NULL::%4$s, %3$L, %5$L)::%4$s END', standing,
+          'CASE WHEN %s[2] OR %s THEN %I ELSE tidemark_data.refuse_column(%6$s, %3$L, %5$L)::%4$s END', standing,
           coalesce((SELECT test FROM member WHERE roles = readers), 'false'), attname, format_type(atttypid, atttypmod),
-          limits ->> 'table') END,
+          limits ->> 'table', tidemark_data.null_of(atttypid)) END,
         ', ' ORDER BY attnum)
       FROM pg_attribute,
         LATERAL (
@@ -185,9 +188,12 @@ BEGIN
   IF shape IS NULL THEN
     RETURN NULL;
   END IF;
-  PERFORM tidemark_data.require_no_doubt(wanted), tidemark_data.require_harmless_literals(wanted);
-  EXECUTE tidemark_data.filter_definition(filter::regproc::text, shape, limits, wanted, viewer);
-  PERFORM tidemark_data.require_sources_objects('FILTER', filter);
+  PERFORM tidemark_data.require_nothing_lacking(wanted), tidemark_data.require_harmless_literals(wanted);
+  IF wanted ->> 'policy_obstacle' <> '' THEN
+    RAISE '%', wanted ->> 'policy_obstacle';
+  END IF;
+  PERFORM tidemark_data.run_printed(tidemark_data.filter_definition(filter::regproc::text, shape, limits, wanted, viewer), wanted);
+  PERFORM tidemark_data.require_sources_objects('FILTER', filter), tidemark_data.require_same_calls('FILTER', filter, wanted);
   IF EXISTS (
       SELECT FROM pg_depend JOIN pg_proc p ON (refclassid, refobjid) = (p.tableoid, p.oid)
       WHERE classid = 'pg_proc'::regclass AND objid = filter AND proparallel = 'u') THEN
@@ -275,6 +281,7 @@ BEGIN
   END IF;
   UPDATE tidemark_data.followed
   SET made = digest, granted = grants, limits = f.limits, rebinds = false,
+    is_absent = NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND relnamespace <> 'tidemark_retired_views'::regnamespace),
     problem = CASE WHEN id IS NOT NULL THEN coalesce(nullif(wanted ->> 'obstacle', ''), failure) END,
     due_at = CASE
       WHEN failure IS NOT NULL AND NOT is_last_try THEN 0
@@ -360,7 +367,7 @@ BEGIN
   END LOOP;
   IF FOUND THEN
     PERFORM tidemark_data.exchange_names(one, other) FROM unnest(tables, copies) pair(one, other);
-    EXECUTE definition;
+    PERFORM tidemark_data.run_printed(definition, wanted) FROM tidemark_data.followed WHERE (object, kind) = (source_oid, 'VIEW');
     PERFORM tidemark_data.exchange_names(one, other) FROM unnest(tables, copies) pair(one, other);
   END IF;
 END $$;

@@ -1,8 +1,9 @@
 -- The source's roles, as capture last saw them (see SourceRoles). "member_of" has the roles whose privileges one has
--- there, and itself. A "stand_in" owns its views and routines here if its namesake cannot; see owner_for().
+-- there, and itself. "memberships" has what pg_has_role() grants it of each role, and "settings" are for
+-- role-settings.sql. A "stand_in" owns its views and routines here if its namesake cannot; see owner_for().
 CREATE TABLE tidemark.source_roles (
   name name PRIMARY KEY, superuser bool NOT NULL, bypasses_row_security bool NOT NULL, member_of name[] NOT NULL,
-  stand_in name NOT NULL UNIQUE, has_stand_in bool NOT NULL DEFAULT false);
+  memberships jsonb NOT NULL, settings jsonb NOT NULL, stand_in name NOT NULL UNIQUE, has_stand_in bool NOT NULL DEFAULT false);
 CREATE INDEX ON tidemark.source_roles (name) WHERE has_stand_in;
 
 CREATE FUNCTION tidemark_data.stand_in_for(source_role name) RETURNS name LANGUAGE sql STABLE
@@ -14,14 +15,16 @@ DECLARE
   has_changed bool;
 BEGIN
   WITH given AS (
-    SELECT * FROM jsonb_to_recordset(roles) each(name name, superuser bool, bypasses_row_security bool, member_of name[])
+    SELECT * FROM jsonb_to_recordset(roles)
+      each(name name, superuser bool, bypasses_row_security bool, member_of name[], memberships jsonb, settings jsonb)
   ), gone AS (
     DELETE FROM tidemark.source_roles WHERE name NOT IN (SELECT name FROM given) RETURNING 1
   ), stored AS (
     INSERT INTO tidemark.source_roles SELECT *, tidemark_data.stand_in_for(name)
-    FROM (TABLE given EXCEPT SELECT name, superuser, bypasses_row_security, member_of FROM tidemark.source_roles) changed
+    FROM (TABLE given EXCEPT SELECT name, superuser, bypasses_row_security, member_of, memberships, settings FROM tidemark.source_roles) changed
     ON CONFLICT (name) DO UPDATE
-    SET (superuser, bypasses_row_security, member_of) = (excluded.superuser, excluded.bypasses_row_security, excluded.member_of)
+    SET (superuser, bypasses_row_security, member_of, memberships, settings)
+      = (excluded.superuser, excluded.bypasses_row_security, excluded.member_of, excluded.memberships, excluded.settings)
     RETURNING 1)
   SELECT EXISTS (TABLE gone UNION ALL TABLE stored) INTO has_changed;
   IF has_changed AND EXISTS (SELECT FROM tidemark_data.followed WHERE limits IS NOT NULL) THEN
