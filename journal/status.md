@@ -5,7 +5,6 @@ What is met, missed and not attempted since the first release, `c980b8b9`. [The 
 ## Do first
 1. **End the new wrong answer:** carry casts and operators, and deny whatever may still [mean something else](bugs/a-carried-definition-can-mean-something-else.md). Memberships of roles do not follow either.
 2. **Make `auto` the default.** Logical decoding cannot keep up with `core`. Still missing: the whole suite with `TIDEMARK_LAB_DECODING=auto`, 20 clean minutes of the fuzzer, and a rule for unknown minor releases.
-3. **Trace [seed 7300026](experiments/fuzz-findings/seed-7300026.log):** after a range and a composite type swap names, a site waits for good with `type "t6" already exists`. It has no entry or case.
 4. **Trace "channel 0 cannot go on: No value present".** In the promise check it stopped a spare copy, which was then rebuilt by itself. It had just waited for the collector. A guess: `CatalogVersions.sweep` deleted the last catalog that was shown, while views were deferred.
 5. [What DDL and a start cost](what-ddl-and-a-start-cost.md), which decides `core`'s p99 and a fifth of each drain. Then capture's ordering thread.
 6. One job that fills tables from a snapshot, for rewrites and resyncs.

@@ -454,6 +454,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A promotion of a replica older than 18 could leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
+| Stop | [A range type that was carried by mistake kept its first table closed](a-carried-range-type-blocked-its-table.md) |
 | Stop | [A read that hung on a frozen copy stopped the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |
 | Stop | [A reader that Tidemark may not end held up a schema change, and all tables](superusers-session-holds-up-a-schema-change.md) |
 | Stop | [A reader's view could hold up a schema change, and so the replica](a-readers-view-can-hold-up-a-schema-change.md) |

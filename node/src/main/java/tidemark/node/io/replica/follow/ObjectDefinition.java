@@ -38,6 +38,7 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
   private static final Pattern POLICY =
       Pattern.compile(
           "(?s) AS (PERMISSIVE|RESTRICTIVE) FOR (?:SELECT|ALL) TO ([^(]*) USING \\((.*?)\\)(?: WITH CHECK \\(.*\\))?\\z");
+  private static final Pattern RANGE = Pattern.compile("^CREATE TYPE (\\S+) AS RANGE ");
   private static final Pattern ROLE = Pattern.compile("([^ ,]+)");
   private static final Pattern SUBQUERY = Pattern.compile("(?s)\\b(SELECT)\\b.*\\bFROM\\b");
   private static final Pattern LANGUAGE = Pattern.compile("\n LANGUAGE (\\S+)\n");
@@ -202,7 +203,7 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
   private String obstacle(String sql) {
     if (sql.startsWith("CREATE MATERIALIZED VIEW ")) {
       return "it is materialized, and its rows are not in the WAL that is decoded";
-    } else if (sql.startsWith("CREATE TYPE " + name.name() + " AS RANGE ")) {
+    } else if (first(RANGE, sql).findAny().isPresent()) {
       return "a range type is made only for a table that uses it";
     }
     return Stream.concat(Stream.of(sql), sql(Stage.POLICY))

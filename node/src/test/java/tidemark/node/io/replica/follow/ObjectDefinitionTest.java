@@ -47,6 +47,16 @@ class ObjectDefinitionTest {
     assertThat(wanted(Namespace.RELATION, "s.t", true, grant).get(0).grants()).isEmpty();
   }
 
+  @Test
+  void aRangeIsNotCarriedUnderItsMultirangesName() {
+    Statement range =
+        statement(
+            Stage.FOUNDATION,
+            "CREATE TYPE s.\"z z\" AS RANGE (SUBTYPE = numeric, MULTIRANGE_TYPE_NAME = s.a)");
+    assertThat(wanted(Namespace.TYPE, "s.a", false, range).get(0).obstacle())
+        .contains("range type");
+  }
+
   private static Statement statement(Stage stage, String sql) {
     return new Statement(stage, 1, 0, "", sql);
   }
