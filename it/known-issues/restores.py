@@ -226,7 +226,8 @@ def revert_splices_the_replication_stream(rig):
     threading.Thread(target=serve, daemon=True).start()
     address = f"@{rig.source.host}/"
     assert address in rig.config.read_text(), "the set-up has failed"
-    rig.config.write_text(rig.config.read_text().replace(address, f"@127.0.0.1:{listener.getsockname()[1]}/"))
+    proxied = rig.config.read_text().replace(address, f"@127.0.0.1:{listener.getsockname()[1]}/")
+    rig.config.write_text(f'decoding = "logical"\n{proxied}')
     rig.follow("CREATE TABLE words (word text PRIMARY KEY)")
     rig.source.sql("INSERT INTO words VALUES ('row-that-is-kept')")
     replicate(rig, 1, rig.replica)

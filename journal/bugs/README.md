@@ -6,7 +6,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Wrong answer | [A revert can splice two histories into one replication stream](a-revert-can-splice-the-replication-stream.md) |
+| Wrong answer | [A revert can splice two histories into a logical replication stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
@@ -226,6 +226,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A restored source committed below the consistent LSN, and readers saw half of that](restored-source-committed-below-the-consistent-lsn.md) |
 | Wrong answer | [A restored source whose clock was early could commit below the consistent LSN](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) |
 | Wrong answer | [A resume was noted only on a server that stood in for the source](resume-was-noted-only-on-a-stand-in.md) |
+| Wrong answer | [A revert could splice two histories into the physical decoder's stream](a-revert-spliced-the-physical-stream.md) |
 | Wrong answer | [A rewrite in an old snapshot left the old values for good](a-rewrite-in-an-old-snapshot-left-the-old-values.md) |
 | Wrong answer | [A server's new disk forgot the apply nodes that may reopen its old one](new-disk-forgot-who-may-reopen-the-old-one.md) |
 | Wrong answer | [A single server denied a table before its drop was published](table-was-denied-before-its-drop-was-published.md) |

@@ -1,4 +1,4 @@
-# A revert can splice two histories into one replication stream
+# A revert can splice two histories into a logical replication stream
 
 Open. Wrong answer.
 
@@ -7,25 +7,27 @@ Open. Wrong answer.
 **How it shows.** The source's machine is reverted to a snapshot with its memory, and Tidemark's connections survive. The replica keeps a commit that the source has lost, lacks the one that took its place, and goes on. `tidemark verify` finds it.
 
 All of this has to hold:
+- A walsender decodes the WAL. [The physical decoder notices it](a-revert-spliced-the-physical-stream.md).
 - Tidemark has sent nothing on the replication connection since the snapshot. Otherwise the server misses bytes that will never be sent again, and the connection times out. A running capture answers every 0.1 s under load.
-- It has passed on no commit since the snapshot. Each takes a question on a second connection, which breaks in the same way. With the physical decoder there is one at most 25 ms before the commit, and one about 4 ms after; snapshot and revert would both have to fall in between. If something hides that, [the note on the source has fallen](a-source-that-went-back-beneath-its-sessions-was-followed.md).
+- It has passed on no commit since the snapshot. Each takes a question on a second connection, which breaks in the same way. If something hides that, [the note on the source has fallen](a-source-that-went-back-beneath-its-sessions-was-followed.md).
 - The new history's first messages are exactly as long as the lost ones, and their transactions have the same ids.
 
 **Cause.** Capture reads each change once. Take two runs from one snapshot. In the first, the source commits A, and sends it. In the second it does the same, but is reverted while A is in flight, and commits B, which differs from A only in a value. It sends B
 under the same TCP sequence numbers, so the receiver discards it as a repetition. Both go on alike. Every byte that Tidemark receives is the same in both runs: the protocol has no checksum over earlier messages, and no LSN, transaction id
 or note depends on the value. In the first run it must go on, so it does in the second. A standby is in the same position, since a WAL record's checksum does not cover the records before it.
 
-**Why it is open.** That is no proof that it cannot be avoided. A second reading, begun after the first has ended, does show the difference, and could come before the slot is confirmed. It is only expensive, and none was built:
+**Why it is open.** Since one reading cannot tell the two runs apart, there are only three kinds of remedy. None is to be had without harm to the source, or without rights that would allow the physical decoder as well.
 
-| Second reading | Price |
-|---|---|
-| Decode all WAL again | Twice the decoding on the source, and a second slot |
-| Compare the commit's time, by `pg_xact_commit_timestamp()` | The source has to restart with `track_commit_timestamp`. Blind to a commit of the very same time |
-| Stream the raw WAL again, a second at a time, and compare checksums | 0.12 µs a row, and one more walsender. It would end this for the physical decoder, and proves nothing of a walsender's messages |
-| Compare the WAL's bytes, by `pg_walinspect` or `pg_read_binary_file()` | Rights that a hosted source does not give, and logical messages cannot be compared with bytes |
+| Remedy | How | Why not |
+|---|---|---|
+| Have the source send only WAL that it had flushed before Tidemark's last request | A walsender takes no upper limit, so the live stream would come from `pg_logical_slot_peek_binary_changes()` with an `upto_lsn` | Each call decodes from the slot's `restart_lsn`, which is 15 s back as a rule, and before the oldest open transaction. At the bank's load that is seconds of lag. Beside a batch, each call decodes all of the batch again |
+| Have it decode the same WAL again, later | The same call, on a second slot | The same rereading, and at best 3.1 µs a row on top of the walsender's 5.0. Temporary files as large as the output. A second walsender will not do: it sends at once too, so one revert splices both streams |
+| Ask it about something that depends on the values that it sent | `pg_xact_commit_timestamp()` | The source has to restart with `track_commit_timestamp`. Blind to a commit of the very same time |
+| | The WAL's bytes, by `pg_walinspect` or a physical stream | They show every database, which is what `"logical"` is chosen to avoid. And to compare them with a walsender's messages is to decode them physically |
+| | The rows themselves | A later commit may have replaced them, and it costs a read for each write. `verify` does it on request |
 
-The [digest](../one-way.md) is such a second reading, but only of the last few commits before a crash.
+Counters such as `pg_stat_replication_slots.total_bytes` depend only on lengths. TLS does not help, since each record is sealed with its number and not with the records before it.
 
-**How to avoid it.** Restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
+**How to avoid it.** Allow [the physical decoder](../../docs/decoding.md). Otherwise restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
 
 **Test.** `revert_splices_the_replication_stream` in [it/known-issues](../../it/known-issues), expected to fail. Its proxy delivers the bytes of the second run. It reverts no machine.

@@ -112,6 +112,55 @@ class PhysicalDecodingTest {
     }
   }
 
+  /**
+   * The proxy delivers a commit of a lost history in place of an equally long one, as TCP does
+   * after a revert with memory. Both words have one CRC-32C, so the WAL record is valid with
+   * either. As {@code bytea} they are printed in hex, so their digests differ.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamThatIsSplicedFromTwoHistoriesStopsIt(boolean isKilledFirst) throws IOException {
+    String kept = "kept-cjzyuouyvm";
+    String lost = "lost-pskvbdaogi";
+    CompletableFuture<Void> mayReadAgain = new CompletableFuture<>();
+    AtomicBoolean waits = new AtomicBoolean();
+    try (Postgres server = Servers.small(Version.DEFAULT);
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      Database source = createSource(server, "CREATE TABLE words (word bytea PRIMARY KEY)");
+      try (Replication replication = start(new Database(proxy.port(), Sources.NAME))) {
+        awaitPhysical(replication);
+        proxy.observe(
+            (client, request) -> {
+              if (request.contains(PHYSICAL_COMMAND)) {
+                waits.set(true);
+                mayReadAgain.join();
+              }
+            });
+        source.execute("INSERT INTO words VALUES ('before')");
+        eventually(() -> assertThat(waits).isTrue());
+
+        proxy.replaceInAnswers(kept, lost);
+        // The end of a page or of a packet may cut one of them.
+        source.execute("INSERT INTO words VALUES (repeat('%s', 4)::bytea)".formatted(kept));
+        source.execute("INSERT INTO words VALUES ('after')");
+        replication.awaitRows(
+            replication.replica(),
+            "SELECT count(*) FROM words WHERE encode(word, 'escape') ~ 'lost|after'",
+            "2");
+        proxy.replaceInAnswers(kept, kept);
+        if (isKilledFirst) {
+          replication.run().kill();
+          replication.run().restart();
+        }
+        mayReadAgain.complete(null);
+        replication.assertStoppedBecause("has lost WAL that Tidemark had already read");
+      } finally {
+        mayReadAgain.complete(null);
+      }
+    }
+  }
+
   /** Commits that follow each other closely go on without a look at the sequences. */
   @SideBySide
   @ParameterizedTest

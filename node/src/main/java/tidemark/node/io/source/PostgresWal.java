@@ -309,11 +309,20 @@ final class PostgresWal implements Source.Wal {
     @Override
     public Session openReplication(Scope owner) throws SQLException {
       SourceObjects.terminateEarlierPhysicalWalsenders(checkSession, slot.name());
+      return openWalsender(owner, SourceObjects.physicalReader(slot.name()));
+    }
+
+    @Override
+    public Session openSecondReading(Scope owner) throws SQLException {
+      SourceObjects.terminateEarlierPhysicalWalsenders(checkSession, slot.name());
+      return openWalsender(owner, SourceObjects.secondReader(slot.name()));
+    }
+
+    private Session openWalsender(Scope owner, String purpose) throws SQLException {
       Session opened =
           same(
               database
-                  .open(
-                      owner, SourceObjects.physicalReader(slot.name()), PostgresSource.REPLICATION)
+                  .open(owner, purpose, PostgresSource.REPLICATION)
                   .withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT));
       checkSession.ping();
       return opened;

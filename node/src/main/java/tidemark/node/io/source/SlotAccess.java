@@ -21,6 +21,9 @@ public interface SlotAccess {
   /** A session that also takes replication commands, and counts as a reader of the slot. */
   Session openReplication(Scope scope) throws SQLException;
 
+  /** Another such session, for reading the same WAL again. */
+  Session openSecondReading(Scope scope) throws SQLException;
+
   /**
    * Takes the slot from whoever holds it, and has the source decode from this LSN on. Fails if the
    * slot's confirmed flush LSN is beyond it.

@@ -225,7 +225,7 @@ public interface Source {
     void take(int place, byte[] bytes, int from, int to) throws IOException;
   }
 
-  /** The WAL from some LSN on. For one thread only, except for {@link #requestKeepalive}. */
+  /** The WAL from some LSN on. For one thread only, unless a method says otherwise. */
   interface Stream {
     /**
      * Waits for the next event. A live source sends one every few seconds. Of the logical messages,
@@ -238,6 +238,14 @@ public interface Source {
      * the reader is alive.
      */
     void release(Lsn lsn) throws IOException, SQLException;
+
+    /**
+     * How far the source's note of commits may be raised. Beyond that the stream has yet to check
+     * what it has given. Any thread may call it.
+     */
+    default Lsn confirmed() {
+      return Lsn.MAX;
+    }
 
     /** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */
     default void requestKeepalive() throws IOException, SQLException {}

@@ -151,6 +151,11 @@ final class WalRereader implements Source.Stream {
   }
 
   @Override
+  public Lsn confirmed() {
+    return stream.confirmed();
+  }
+
+  @Override
   public void release(Lsn lsn) throws IOException, SQLException {
     stream.release(lsn);
   }

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 import tidemark.core.capture.HeldEvents;
 import tidemark.core.log.Lsn;
 import tidemark.node.io.source.SourceNotes;
@@ -29,15 +30,22 @@ final class CommitNoter {
 
   private final SourceNotes notes;
   private final CaptureLoop captureLoop;
+  private final Supplier<Lsn> limit;
   private final Deque<SourceNotes.Raised> unflushed = new ArrayDeque<>();
   private Lsn note = Lsn.ZERO;
+
+  /** Commits up to here may have gone on. The limit can keep the note below that for a while. */
+  private Lsn wanted = Lsn.ZERO;
+
   private long raisedNanos = System.nanoTime() - QUIET_NANOS;
   private volatile long leaseEndNanos = System.nanoTime();
 
   /** Whether commits may go on without a look. */
   private boolean polls;
 
-  CommitNoter(SourceNotes notes, CaptureLoop captureLoop) {
+  /** See {@link tidemark.node.io.source.Source.Stream#confirmed} for the {@code limit}. */
+  CommitNoter(SourceNotes notes, CaptureLoop captureLoop, Supplier<Lsn> limit) {
+    this.limit = limit;
     this.notes = notes;
     this.captureLoop = captureLoop;
   }
@@ -75,7 +83,7 @@ final class CommitNoter {
 
   /** How long to wait for a look before calling {@link #catchUp}. */
   long nanosUntilDue() {
-    if (polls) {
+    if (polls || !note.covers(wanted)) {
       return POLL_NANOS;
     }
     return unflushed.isEmpty() ? Long.MAX_VALUE : raisedNanos + QUIET_NANOS - System.nanoTime();
@@ -86,7 +94,7 @@ final class CommitNoter {
    */
   void catchUp() throws SQLException {
     boolean hadLease = wasJustAsked();
-    if (polls) {
+    if (polls || !note.covers(wanted)) {
       cover(captureLoop.lastCommit());
     }
     if (!unflushed.isEmpty() && isQuiet()) {
@@ -100,6 +108,7 @@ final class CommitNoter {
   }
 
   private void cover(Lsn commit) throws SQLException {
+    wanted = wanted.max(commit);
     if (note.covers(commit)) {
       return;
     } else if (isQuiet()) {
@@ -117,9 +126,9 @@ final class CommitNoter {
 
   private SourceNotes.Raised raise(boolean flushes) throws SQLException {
     long asked = System.nanoTime();
-    SourceNotes.Raised raised = notes.noteCommits(note, flushes);
+    SourceNotes.Raised raised = notes.noteCommits(note, limit.get().max(note), flushes);
     note = raised.note();
-    sawFlushed(note);
+    sawFlushed(raised.flushed());
     leaseEndNanos = raised.namesStandbys() || !polls ? asked : asked + LEASE_NANOS;
     raisedNanos = System.nanoTime();
     return raised;

@@ -96,7 +96,8 @@ final class SourceReader {
               setup.channels());
           notes.connected(setup.slot().name(), captureLoop.read());
           attempt.spawn("watching the source", this::keepWatching);
-          attempt.spawn("watching the catalogs", () -> catalogWatch.run(attempt));
+          attempt.spawn(
+              "watching the catalogs", () -> catalogWatch.run(attempt, stream::confirmed));
           try {
             Problem obstacle = follow(stream, new WalReleasePolicy(queuesAreRedundant));
             LOG.error("{}", obstacle);

@@ -474,9 +474,9 @@ public final class SourceObjects {
     terminateUntilGone(
         session,
         "SELECT pg_terminate_backend(pid), pg_sleep(0.01) FROM pg_stat_activity"
-            + " WHERE application_name = ? AND usename = session_user AND backend_start <"
+            + " WHERE application_name = ANY (?::text[]) AND usename = session_user AND backend_start <"
             + " (SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid())",
-        "tidemark " + physicalReader(name));
+        "{tidemark %s,tidemark %s}".formatted(physicalReader(name), secondReader(name)));
   }
 
   /**
@@ -494,6 +494,11 @@ public final class SourceObjects {
   /** The purpose, in {@code application_name}, of a connection that streams the physical WAL. */
   public static String physicalReader(String name) {
     return "physical " + name;
+  }
+
+  /** The same for the connection that reads that WAL again. */
+  public static String secondReader(String name) {
+    return "reread " + name;
   }
 
   /** Whether nobody reads the slot of this name, and it was made for this replica. */

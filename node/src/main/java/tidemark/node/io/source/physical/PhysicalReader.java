@@ -70,6 +70,7 @@ final class PhysicalReader {
   private volatile Lsn walsenderPosition;
   private volatile Optional<HandoverPolicy.Candidate> progress = Optional.empty();
   private volatile Optional<PhysicalFailure> failure = Optional.empty();
+  private volatile Optional<SecondReading> secondReading = Optional.empty();
   private volatile long readUpTo;
   private volatile boolean atWork;
   private volatile boolean needsWalsender;
@@ -164,6 +165,9 @@ final class PhysicalReader {
 
     WalDecoder decoder =
         new WalDecoder(catalogs, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
+    SecondReading second = new SecondReading(access.openSecondReading(scope));
+    secondReading = Optional.of(second);
+    scope.spawn("second reading", second::run);
     stream(
         scope,
         readFrom,
@@ -265,13 +269,20 @@ final class PhysicalReader {
   /** Passes on the WAL between two LSNs, as soon as the source's standbys have it. */
   private void stream(Scope owner, Lsn from, Lsn until, WalConsumer consumer)
       throws SQLException, InterruptedException {
-    wal = new PhysicalWalStream(access.openReplication(owner), from);
+    wal = new PhysicalWalStream(access.openReplication(owner));
+    wal.start(from);
     for (long at = from.bits(); at < until.bits(); ) {
       Optional<PhysicalWalStream.Piece> next = wal.next();
       if (next.isEmpty()) {
         continue;
       }
       PhysicalWalStream.Piece piece = next.get();
+      if (secondReading.isPresent()) {
+        secondReading.get().add(piece);
+        while (!secondReading.get().awaitRoom(POLL_INTERVAL)) {
+          wal.heartbeat();
+        }
+      }
       long end = Math.min(piece.end(), until.bits());
       for (at = piece.lsn(); at < end; ) {
         long allowed = awaitStandbys(at, end);
@@ -403,6 +414,11 @@ final class PhysicalReader {
   /** Empty until the first WAL has been decoded. */
   Optional<HandoverPolicy.Candidate> progress() {
     return progress;
+  }
+
+  /** It exists once there is {@link #progress}. */
+  SecondReading secondReading() {
+    return secondReading.orElseThrow();
   }
 
   void tookOver() {

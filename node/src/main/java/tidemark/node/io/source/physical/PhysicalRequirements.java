@@ -62,7 +62,7 @@ final class PhysicalRequirements {
       Session session =
           source.open(
               scope, "check", Map.of("replication", "database", "preferQueryMode", "simple"));
-      new PhysicalWalStream(session, session.lsn("SELECT pg_current_wal_flush_lsn()")).heartbeat();
+      new PhysicalWalStream(session).start(session.lsn("SELECT pg_current_wal_flush_lsn()"));
       return Optional.empty();
     } catch (SQLException e) {
       return Optional.of(PhysicalFailure.of("Streaming the physical WAL", e).reason());

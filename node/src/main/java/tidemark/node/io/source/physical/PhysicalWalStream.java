@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.zip.Checksum;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
@@ -29,20 +30,35 @@ final class PhysicalWalStream {
     long end() {
       return lsn + (to - from);
     }
+
+    /** Adds the WAL between two LSNs within this piece. */
+    void addTo(Checksum checksum, long begin, long end) {
+      checksum.update(bytes, from + (int) (begin - lsn), (int) (end - begin));
+    }
   }
 
   private final CopyDataReader in;
-  private final CopyDual copy;
+  private final Session session;
+  private CopyDual copy;
   private byte[] buffer = new byte[HEADER_BYTES + (128 << 10)];
   private long received;
   private long reportedNanos = System.nanoTime();
 
-  PhysicalWalStream(Session session, Lsn from) throws SQLException {
+  PhysicalWalStream(Session session) throws SQLException {
+    this.session = session;
     // The timeout makes an idle source send a keepalive every five seconds.
     session.execute("SET wal_sender_timeout = '10s'");
     in = new CopyDataReader(session);
+  }
+
+  void start(Lsn from) throws SQLException {
     copy = session.copy().copyDual("START_REPLICATION PHYSICAL " + from);
     received = from.bits();
+  }
+
+  /** Discards what is on its way. The stream can then be started again. */
+  void stop() throws SQLException {
+    copy.endCopy();
   }
 
   /** Waits for the next message. Empty if it is a keepalive. */

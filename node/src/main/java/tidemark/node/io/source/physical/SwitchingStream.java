@@ -56,10 +56,17 @@ final class SwitchingStream implements Source.Stream {
 
   private Lsn released = Lsn.ZERO;
 
+  /** How far a walsender has delivered. */
+  private volatile Lsn logicalUpTo;
+
+  /** That of the last physical decoder that took over. */
+  private volatile Optional<SecondReading> secondReading = Optional.empty();
+
   SwitchingStream(Scope scope, PhysicalDecoding decoding, SlotAccess access, LogicalStream first) {
     this.decoding = decoding;
     this.access = access;
     splice = new StreamSplice(first.from());
+    logicalUpTo = first.from();
     walsenderScope = scope.own(new RenewableConnectionScope(first.scope()));
     physicalScope = scope.own(new RenewableConnectionScope(new Scope()));
     walsender = first.stream();
@@ -98,7 +105,9 @@ final class SwitchingStream implements Source.Stream {
         return null;
       }
     }
-    return splice.pass(walsender.next());
+    SourceEvent passed = splice.pass(walsender.next());
+    logicalUpTo = splice.delivered();
+    return passed;
   }
 
   /** Returns null after a handover, or for a logical message that is not Tidemark's. */
@@ -108,6 +117,7 @@ final class SwitchingStream implements Source.Stream {
       return null;
     }
     PhysicalReader physical = reader.orElseThrow();
+    physical.secondReading().check();
     SourceEvent next;
     try {
       next = physical.next(KEEPALIVE_INTERVAL);
@@ -132,6 +142,7 @@ final class SwitchingStream implements Source.Stream {
 
   private void switchToPhysical(PhysicalReader physical) {
     physical.tookOver();
+    secondReading = Optional.of(physical.secondReading());
     rollbacks.addAll(splice.cut());
     walsenderScope.renew();
     SlotAdvancer slot = new SlotAdvancer(access, decoding, released);
@@ -145,11 +156,24 @@ final class SwitchingStream implements Source.Stream {
     if (failure.lostConnection().isPresent()) {
       throw failure.lostConnection().get();
     }
+    awaitSecondReading();
     physicalScope.renew();
     advancer = Optional.empty();
     rollbacks.addAll(splice.cut());
     walsender = access.logicalStream(walsenderScope.renew(), splice.delivered());
     prepareReader();
+  }
+
+  /** The doubt that ends a physical decoder may come from another history. */
+  private void awaitSecondReading() throws IOException, SQLException {
+    try {
+      while (!secondReading.orElseThrow().awaitConfirmed(splice.delivered(), KEEPALIVE_INTERVAL)) {
+        // It ends, or its connection times out.
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
   }
 
   private void prepareReader() {
@@ -164,10 +188,16 @@ final class SwitchingStream implements Source.Stream {
   }
 
   @Override
+  public Lsn confirmed() {
+    Lsn logical = logicalUpTo;
+    return secondReading.map(second -> second.confirmed().max(logical)).orElse(logical);
+  }
+
+  @Override
   public void release(Lsn lsn) throws IOException, SQLException {
     released = released.max(lsn);
     if (advancer.isPresent()) {
-      advancer.get().release(released);
+      advancer.get().release(released.min(confirmed()));
     } else {
       walsender.release(lsn);
     }
