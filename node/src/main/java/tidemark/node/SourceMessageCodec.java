@@ -19,7 +19,7 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
               SchemaChange.GoOn.class,
               SchemaChange.NamesChanged.class,
               SchemaChange.NamesCompared.class,
-              SchemaChange.Redefined.class,
+              SchemaChange.Redefined.class, SchemaChange.Cutoff.class,
               SchemaChange.Republished.class,
               SchemaChange.SequencesMoved.class,
               SchemaChange.LimitsChanged.class,

@@ -47,6 +47,10 @@ final class SchemaMessageHandler {
         raise(close, 0, ++name, committed);
       }
     }
+    // Not where they were written, since no rows after a barrier can be written early.
+    for (Transaction.NamedCutoff each : committed.cutoffs()) {
+      addBarrier(subject.messageCodec().write(each.cutoff()), 0, each.barrier(), committed);
+    }
     if (!committed.draft().isEmpty() || committed.definer() != 0) {
       raise(new SchemaChange.End(commit, committed.definer()), 0, -commit.lsn().bits(), committed);
     }
@@ -84,6 +88,8 @@ final class SchemaMessageHandler {
     } else if (message instanceof SchemaChange.Redefined redefined) {
       into.recordDdl(savepoint, redefined.snapshot().transaction());
       addBarrier(subject.messageCodec().write(redefined), savepoint, nameOf(event), into);
+    } else if (message instanceof SchemaChange.Cutoff cutoff) {
+      into.cutoffs().add(new Transaction.NamedCutoff(savepoint, nameOf(event), cutoff));
     } else if (message instanceof SourceMessage.Piece piece) {
       into.atCommit(() -> load(piece, into));
     } else if (message instanceof SchemaChange.NamesChanged names) {

@@ -1,5 +1,6 @@
 package tidemark.core.capture;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ final class Transaction {
 
   private record Definer(int savepoint, long id) {}
 
+  record NamedCutoff(int savepoint, long barrier, SchemaChange.Cutoff cutoff) {}
+
   private final long stream;
   private final FrameSenders senders;
 
@@ -39,6 +42,7 @@ final class Transaction {
   private HeldChanges held = new HeldChanges();
   private final UncommittedSchemaChanges schemaChanges;
   private final DroppedRows dropped = new DroppedRows();
+  private final List<NamedCutoff> cutoffs = new ArrayList<>();
   private long heldBytes;
 
   private Optional<ChangedNames> changedNames = Optional.empty();
@@ -83,6 +87,11 @@ final class Transaction {
   /** Its full id if it has run a user's DDL; otherwise 0. */
   long definer() {
     return definer.map(Definer::id).orElse(0L);
+  }
+
+  /** Those that it creates or drops, in order. The source allows it a hundred. */
+  List<NamedCutoff> cutoffs() {
+    return cutoffs;
   }
 
   DroppedRows dropped() {
@@ -137,6 +146,7 @@ final class Transaction {
     held.rollBack(savepoint);
     schemaChanges.rollBack(savepoint);
     dropped.rollBack(savepoint);
+    cutoffs.removeIf(each -> each.savepoint() >= savepoint);
     changedNames.ifPresent(
         names -> names.oldestSavepoints().values().removeIf(oldest -> oldest >= savepoint));
     obstacle = obstacle.filter(found -> found.savepoint() < savepoint);

@@ -366,6 +366,23 @@ public sealed interface SchemaChange extends SourceMessage {
   }
 
   /**
+   * Gives its transaction's commit a name, which it takes from any earlier commit. A copy only
+   * records it; see {@code tidemark.core.cutoff}.
+   *
+   * @param expiresMicros zero if the name is only to be taken away
+   */
+  record Cutoff(String name, long createdMicros, long expiresMicros) implements SchemaChange {
+    public boolean drops() {
+      return expiresMicros == 0;
+    }
+
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return new Outcome(catalog, Set.of());
+    }
+  }
+
+  /**
    * The table was out of the publications for one command, in which none of its rows changed.
    *
    * @param from its entry before, as in {@link Storage#publishedAs}

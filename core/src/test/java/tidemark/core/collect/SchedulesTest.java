@@ -14,7 +14,7 @@ import tidemark.core.collect.UndoSchedule.Undo;
 
 class SchedulesTest {
   private static List<Undo> quiet(int tables) {
-    return new ArrayList<>(IntStream.range(0, tables).mapToObj(id -> new Undo(id, 5, 5)).toList());
+    return new ArrayList<>(IntStream.range(0, tables).mapToObj(id -> new Undo(id, 5, 5, 0)).toList());
   }
 
   @Test
@@ -41,8 +41,8 @@ class SchedulesTest {
   @Test
   void aTableThatHasGrownOrIsLargeDoesNotWaitItsTurn() {
     List<Undo> candidates = quiet(500);
-    candidates.add(new Undo(500, UndoSchedule.GROWTH, UndoSchedule.GROWTH));
-    candidates.add(new Undo(501, 1_000_000, 0));
+    candidates.add(new Undo(500, UndoSchedule.GROWTH, UndoSchedule.GROWTH, 0));
+    candidates.add(new Undo(501, 1_000_000, 0, 0));
     assertThat(new UndoSchedule().choose(candidates, 502)).contains(500, 501).doesNotContain(499);
   }
 

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import tidemark.core.cutoff.KeptLsns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ final class CopyServer extends Server {
     /** Higher than that only while the site waits for closed tables. */
     DURABLE,
     COLLECTED,
+    COPIED_AT,
     REBUILT_AT,
     UNWAITED,
     QUEUES,
@@ -65,6 +67,7 @@ final class CopyServer extends Server {
   private final Sabotage sabotage;
   private final Disk disk = new Disk();
   private final Rows rows;
+  private final CutoffTable cutoffs;
   private final StageTables stage;
   private final Map<Integer, ProgressRow> progress;
   private final Map<Column, TimedLsn> lsns;
@@ -96,7 +99,8 @@ final class CopyServer extends Server {
     channels = shard.channels(cluster.scenario().channels());
     int quorum = sabotage == Sabotage.BARRIER_NOT_AWAITED ? 1 : channels.size();
     rows = new Rows(world, disk);
-    stage = new StageTables(world, disk, rows, cluster.workload().schema(), quorum, sabotage);
+    cutoffs = new CutoffTable(disk);
+    stage = new StageTables(world, disk, rows, cluster.workload().schema(), (cutoff, commit) -> cutoffs.apply(cutoff, commit, floor()), quorum, sabotage);
     progress = disk.createTable();
     lsns = disk.createTable();
     numbers = disk.createTable();
@@ -140,6 +144,7 @@ final class CopyServer extends Server {
         channel -> progress.put(channel, new ProgressRow(0, 0, positions.get(channel))));
     lsns.put(Column.CONSISTENT, positions.get(channels.get(0)).resolved());
     lsns.put(Column.DURABLE, consistent());
+    lsns.put(Column.COPIED_AT, new TimedLsn(floor, 0));
     attach(floor);
   }
 
@@ -327,8 +332,9 @@ final class CopyServer extends Server {
       if (!rebuiltAt().equals(Lsn.ZERO) && bound.covers(rebuiltAt())) {
         disk.put(lsns, Column.REBUILT_AT, TimedLsn.ZERO);
       }
-      rows.collect(bound, stage.tags()::lsnOf);
-      stage.tags().collect(bound);
+      KeptLsns kept = cutoffs.admit(bound, world.now() > cluster.scenario().faultMillis());
+      rows.collect(bound, kept, stage.tags()::lsnOf);
+      stage.tags().collect(bound, sabotage == Sabotage.CUTOFFS_KEEP_NO_TAGS ? KeptLsns.NONE : kept);
       stage.collect(handovers.min(consistent().lsn()), floor());
     }
   }
@@ -486,6 +492,15 @@ final class CopyServer extends Server {
   }
 
   /** It has no state from before this LSN. */
+  CutoffTable cutoffs() {
+    return cutoffs;
+  }
+
+  /** Where its rows, or its peer's, were last copied from the source. */
+  Lsn copiedAt() {
+    return lsns.getOrDefault(Column.COPIED_AT, TimedLsn.ZERO).lsn();
+  }
+
   Lsn floor() {
     return lsns.getOrDefault(Column.COLLECTED, TimedLsn.ZERO).lsn();
   }

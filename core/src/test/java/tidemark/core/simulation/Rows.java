@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import tidemark.core.cutoff.KeptLsns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,9 +115,10 @@ final class Rows {
     return visible;
   }
 
-  void collect(Lsn consistent, UnaryOperator<Lsn> lsnOf) {
+  void collect(Lsn consistent, KeptLsns kept, UnaryOperator<Lsn> lsnOf) {
     for (long number : List.copyOf(undo.keySet())) {
-      if (consistent.covers(lsnOf.apply(undo.get(number).to()))) {
+      Lsn to = lsnOf.apply(undo.get(number).to());
+      if (consistent.covers(to) && !kept.needVersion(lsnOf.apply(undo.get(number).from()), to)) {
         disk.remove(undo, number);
       }
     }

@@ -19,6 +19,8 @@ enum Sabotage {
   WRITE_AHEAD_BLINDLY,
   /** A view takes every tag for committed. */
   TAGS_NOT_HIDDEN,
+  /** The tags of a commit after a cut-off are forgotten like any others. */
+  CUTOFFS_KEEP_NO_TAGS,
   /** A write goes on top of whatever an aborted transaction has left. */
   WRITES_REVOKE_NOTHING,
   /** A write revokes only dead ranges, since the source has locked the rows of the others. */

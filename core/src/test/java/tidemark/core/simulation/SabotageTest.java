@@ -31,6 +31,8 @@ class SabotageTest {
         arguments(Sabotage.NO_WORKER_FENCE, DurableOnce.class, PIPELINE),
         arguments(Sabotage.WRITE_AHEAD_BLINDLY, DurableOnce.class, PIPELINE),
         arguments(Sabotage.TAGS_NOT_HIDDEN, Whole.class, PIPELINE),
+        arguments(Sabotage.CUTOFFS_KEEP_NO_TAGS, Whole.class, Scenario.Kind.CUTOFFS),
+        arguments(Sabotage.MESSAGES_NAME_NO_SAVEPOINT, CutoffsStay.class, Scenario.Kind.CUTOFFS),
         arguments(Sabotage.WRITES_REVOKE_NOTHING, DurableOnce.class, PIPELINE),
         arguments(Sabotage.ROW_LOCKS_TRUSTED, DurableOnce.class, PIPELINE),
         arguments(Sabotage.SAVEPOINTS_NOT_REVOKED, Whole.class, PIPELINE),

@@ -70,14 +70,22 @@ record Scenario(
     /** One spare copy is filled from the source while its peer is slow, and nothing else fails. */
     SPARES,
     /** As {@link #RESTORES}, but resyncs are requested by an operator, and so hold no site. */
-    REQUESTS;
+    REQUESTS,
+    /** As {@link #PIPELINE}, with cut-offs. They expire when the faults end. */
+    CUTOFFS,
+    /** The same for {@link #CLUSTER}. */
+    CLUSTER_CUTOFFS;
+
+    boolean hasCutoffs() {
+      return this == CUTOFFS || this == CLUSTER_CUTOFFS;
+    }
 
     boolean restores() {
       return this == RESTORES || this == REQUESTS;
     }
 
     boolean isCluster() {
-      return this == CLUSTER || restores() || this == REBUILDS || this == SPARES;
+      return this == CLUSTER || this == CLUSTER_CUTOFFS || restores() || this == REBUILDS || this == SPARES;
     }
   }
 
@@ -129,7 +137,7 @@ record Scenario(
         world.percent(cluster ? 70 : 20),
         capture,
         world.percent(30),
-        kind == Kind.CLUSTER || rebuilds || world.percent(restores ? 40 : 60),
+        (cluster && !restores) || world.percent(restores ? 40 : 60),
         world.oneOf(skews),
         world.oneOf(1, 200, 4000, PLENTY),
         drawGiveUp(world, kind),
@@ -150,8 +158,8 @@ record Scenario(
    */
   private static Duration drawGiveUp(World world, Kind kind) {
     return switch (kind) {
-      case PIPELINE, SAVEPOINTS, SPARES -> NEVER;
-      case CLUSTER -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
+      case PIPELINE, SAVEPOINTS, SPARES, CUTOFFS -> NEVER;
+      case CLUSTER, CLUSTER_CUTOFFS -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
       case RESTORES, REQUESTS, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
   }

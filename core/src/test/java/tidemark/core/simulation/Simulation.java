@@ -41,7 +41,7 @@ final class Simulation {
     promises =
         List.of(
             new Forward(),
-            new Whole(),
+            new Whole(), new CutoffsStay(),
             new Waits(),
             new InStep(),
             new DurableOnce(),

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import java.util.function.BiConsumer;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +54,7 @@ final class StageTables implements StagedChanges {
 
   private final Map<Long, CatalogVersion> catalogs;
   private final SourceSchema schema;
+  private final BiConsumer<SchemaChange.Cutoff, Lsn> cutoffs;
 
   /** How many channels must have come to a barrier. */
   private final int quorum;
@@ -65,7 +67,8 @@ final class StageTables implements StagedChanges {
   private long dropsHandoversUntil;
 
   StageTables(
-      World world, Disk disk, Rows rows, SourceSchema schema, int quorum, Sabotage sabotage) {
+      World world, Disk disk, Rows rows, SourceSchema schema, BiConsumer<SchemaChange.Cutoff, Lsn> cutoffs, int quorum, Sabotage sabotage) {
+ this.cutoffs = cutoffs;
     this.quorum = quorum;
     this.world = world;
     this.disk = disk;
@@ -232,6 +235,10 @@ final class StageTables implements StagedChanges {
 
   private void migrate(Barrier barrier) {
     SchemaChange change = changeAt(barrier);
+    if (change instanceof SchemaChange.Cutoff cutoff) {
+      cutoffs.accept(cutoff, barrier.commit());
+      return;
+    }
     world.reachIf(change instanceof SchemaChange.Truncate, Rare.TABLE_TRUNCATED);
     world.reachIf(change instanceof SchemaChange.Open, Rare.TABLE_REOPENED);
     SchemaChange.Outcome outcome = change.applyTo(catalogAt(Lsn.MAX).catalog());

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import tidemark.core.cutoff.KeptLsns;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -286,8 +287,8 @@ final class TagTables implements StoredTags {
   }
 
   /** {@code TagCollector}. The versions that ended at or below the floor have been removed. */
-  void collect(Lsn floor) {
-    for (Range range : find(each -> floor.covers(each.commit()))) {
+  void collect(Lsn floor, KeptLsns kept) {
+    for (Range range : find(each -> floor.covers(each.commit()) && kept.below(each.commit()).isEmpty())) {
       slicesOf(range).forEach(slice -> disk.remove(slices, slice.tag()));
       disk.remove(ranges, range.first());
     }

@@ -48,7 +48,7 @@ final class Whole implements Promise {
     return catalog.tables().stream().map(Table::name).toList();
   }
 
-  private static void checkRows(Cluster cluster, CopyServer copy, Lsn lsn) {
+  static void checkRows(Cluster cluster, CopyServer copy, Lsn lsn) {
     History history = cluster.history();
     Catalog catalog = copy.stage().catalogAt(lsn).catalog();
     boolean refusesClosed = cluster.sabotage() != Sabotage.CLOSED_TABLE_ANSWERS;

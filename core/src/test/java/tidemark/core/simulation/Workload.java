@@ -26,6 +26,7 @@ final class Workload {
   private final Scenario scenario;
   private final Sabotage sabotage;
   private final SourceSchema schema = new SourceSchema();
+  private final SourceCutoffs cutoffs = new SourceCutoffs();
   private final History history;
   private final Map<RowId, Values> committed = new TreeMap<>();
   private final List<Session> sessions = new ArrayList<>();
@@ -77,6 +78,10 @@ final class Workload {
 
   History history() {
     return history;
+  }
+
+  SourceCutoffs cutoffs() {
+    return cutoffs;
   }
 
   SourceSchema schema() {
@@ -150,6 +155,10 @@ final class Workload {
         && session.depth() > 0
         && world.percent(30)) {
       send(session, new SchemaChange.NamesChanged(List.of(ObjectKind.values()), session.xid()));
+    } else if (scenario.kind().hasCutoffs() && world.percent(6)) {
+      SchemaChange.Cutoff cutoff = new SchemaChange.Cutoff(world.oneOf(List.of("day", "month")), micros, world.oneOf(0, 1, 1));
+      send(session, cutoff);
+      cutoffs.add(session, cutoff);
     } else if (world.percent(truncatePercent)) {
       truncate(session);
     } else if (world.percent(scenario.ddlPercent())) {
@@ -248,7 +257,9 @@ final class Workload {
 
   private void rollBack(Session session, int level) {
     int xid = session.xid();
-    append(new LogRecord.Abort(xid, session.rollBack(level)), 40);
+    List<Integer> undone = session.rollBack(level);
+    cutoffs.rollBack(undone);
+    append(new LogRecord.Abort(xid, undone), 40);
   }
 
   private void commit(Session session) {
@@ -256,6 +267,7 @@ final class Workload {
     micros += world.percent(5) ? 3_600_000_000L : world.between(0, 3000);
     // Sessions read the clock before they get their place in the WAL, so times can step back.
     append(new LogRecord.Commit(session.xid(), micros - world.oneOf(0, 0, 0, 9000)), 40);
+    cutoffs.commit(session.xid(), new Lsn(history.end()));
     session
         .written()
         .forEach(

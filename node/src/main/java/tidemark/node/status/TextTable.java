@@ -7,21 +7,21 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Rows in columns as wide as their contents. A heading that begins with ">" is right-aligned. */
-final class TextTable {
+public final class TextTable {
   private final List<String> headings;
   private final List<List<String>> rows = new ArrayList<>();
 
-  TextTable(String... headings) {
+  public TextTable(String... headings) {
     this.headings = List.of(headings);
     rows.add(this.headings.stream().map(heading -> heading.replace(">", "")).toList());
   }
 
-  void add(Object... cells) {
+  public void add(Object... cells) {
     rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, "")).toList());
   }
 
   /** The headings first. A column without contents is left out. */
-  List<String> lines() {
+  public List<String> lines() {
     List<StringBuilder> lines = rows.stream().map(row -> new StringBuilder()).toList();
     IntStream.range(0, headings.size())
         .filter(column -> rows.stream().skip(1).anyMatch(row -> !row.get(column).isEmpty()))

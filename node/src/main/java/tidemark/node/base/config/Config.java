@@ -64,6 +64,7 @@ public record Config(
    * @param retention how long shards keep the row versions that a reader's snapshot may need
    * @param evictAfter how long readers may block a schema change before they are terminated
    * @param compactWithin how long the compaction of a bloated table may block readers and workers
+   * @param cutoffCapBytes how much each copy may keep for cut-offs and pins
    */
   public record Apply(
       int connections,
@@ -71,7 +72,7 @@ public record Config(
       Duration giveUp,
       Duration retention,
       Duration evictAfter,
-      Duration compactWithin) {}
+      Duration compactWithin, long cutoffCapBytes) {}
 
   public List<Copy> copies() {
     return sites.stream().flatMap(site -> site.copies().stream()).toList();

@@ -246,7 +246,8 @@ public final class ConfigFile {
             section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
             section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
             section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)),
-            section.get("compact-within", ConfigFile::duration).orElse(Duration.ofSeconds(20)));
+            section.get("compact-within", ConfigFile::duration).orElse(Duration.ofSeconds(20)),
+ section.get("cutoff-cap", value -> Quantity.bytes(TomlSection.text(value))).orElse(16L << 30));
     return apply;
   }
 

@@ -46,7 +46,7 @@ public final class Database {
       SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
       SET default_transaction_isolation = 'read committed'; SET synchronous_commit = on;
       SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
-      SET exit_on_error = off; SET tidemark.own_session = on;
+      SET exit_on_error = off; SET tidemark.own_session = on; SET tidemark.as_of = '';
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
       """
           .formatted(String.join("; ", TEXT_FORMAT_SETTINGS));

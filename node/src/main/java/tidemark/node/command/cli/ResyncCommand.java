@@ -167,12 +167,12 @@ final class ResyncCommand implements Callable<Integer> {
         : Optional.of(installation.applied());
   }
 
-  private interface CopyQuery<T> {
+  interface CopyQuery<T> {
     Optional<T> ask(Session copy) throws SQLException;
   }
 
   /** The answer of the first copy that is up and has finished its initial sync. */
-  private static <T> T onAnyCopy(Config config, CopyQuery<T> question) {
+  static <T> T onAnyCopy(Config config, CopyQuery<T> question) {
     Problem problem =
         new Problem(
             "the replica has not finished its initial sync",

@@ -30,6 +30,7 @@ import tidemark.node.base.config.ConfigException;
       WaitCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
+      CutoffCommand.class,
       VerifyCommand.class,
       ResyncCommand.class,
       PromoteCommand.class,

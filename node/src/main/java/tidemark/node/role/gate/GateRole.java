@@ -1,5 +1,6 @@
 package tidemark.node.role.gate;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -135,7 +136,7 @@ public final class GateRole {
               leadership,
               controller,
               poller::settings,
-              poller.notCarried());
+              poller.notCarried(), new ConcurrentHashMap<>());
       poller.identify(setup.id());
       RebuildProgress rebuilds = new RebuildProgress();
       StatusBuilder statusBuilder =

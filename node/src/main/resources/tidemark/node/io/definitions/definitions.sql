@@ -31,7 +31,7 @@ WITH locked AS MATERIALIZED (
 ), space AS MATERIALIZED (
   SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
   -- One pattern for all of these would take a third of the trigger's time.
-  WHERE nspname NOT IN ('information_schema', 'tidemark', 'tidemark_data', 'tidemark_portions')
+  WHERE nspname NOT IN ('information_schema', 'tidemark', 'tidemark_data', 'tidemark_portions', 'tidemark_cutoff')
     AND NOT nspname::text ^@ ANY (ARRAY['pg_', 'tidemark_grants_', 'tidemark_retired_'])
     AND (NOT nspname ^@ 'tidemark_' OR substr(nspname, 10) !~ '^([0-9a-f]+_[0-9]+(_notes)?|stop_[0-9a-f]+)$')
 ), any_rel AS NOT MATERIALIZED (

@@ -79,7 +79,7 @@ BEGIN
   SELECT lsn INTO seen FROM tidemark.consistent
   WHERE writer OPERATOR(pg_catalog.<) pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) ORDER BY writer DESC
   LIMIT 1;
-  RETURN seen;
+  RETURN CASE WHEN current_setting('tidemark.as_of', true) <> '' THEN tidemark.as_of_lsn(seen) ELSE seen END;
 END $$;
 
 {readable}

@@ -1,5 +1,9 @@
 package tidemark.node.io.replica.collect;
 
+import tidemark.node.io.replica.tag.KeptVersions;
+import tidemark.node.io.replica.cutoff.CutoffKeeper;
+import tidemark.node.base.config.Config;
+import tidemark.core.cutoff.CutoffPolicy;
 import com.google.common.collect.SetMultimap;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -38,7 +42,7 @@ import tidemark.node.io.replica.tag.TagCollector;
  * planner's statistics fresh.
  *
  * <p>No grace period is needed: a snapshot that sees the delete also sees that LSN. Only shards
- * keep versions longer, for heads that read at an earlier LSN.
+ * keep versions longer, for heads that read at an earlier LSN. The versions that were current at a cut-off stay for as long as that does.
  */
 public final class OldVersionCollector {
   private static final long PAUSE_MILLIS = 1000;
@@ -55,6 +59,7 @@ public final class OldVersionCollector {
 
   private static final String FIRST_ROW = "(0,0)";
   private static final String ANY_VERSION = "true";
+  private static final String UNDEFINED_COLUMN = "42703";
 
   /**
    * Further limits, beside the copy's own consistent LSN, on removing old row versions and moved
@@ -67,6 +72,8 @@ public final class OldVersionCollector {
   private final Session session;
   private final CatalogVersions catalogVersions;
   private final Compaction compaction;
+  private final CutoffKeeper cutoffs;
+  private final TagCollector tags;
   private final OldSnapshotWatch snapshotWatch = new OldSnapshotWatch();
 
   private final UndoSchedule undoSchedule = new UndoSchedule();
@@ -93,7 +100,7 @@ public final class OldVersionCollector {
 
   private boolean wasTracking;
 
-  public OldVersionCollector(Scope scope, Replica replica, Duration compactWithin)
+  public OldVersionCollector(Scope scope, Replica replica, Config.Apply settings, CutoffKeeper.Pins pins)
       throws SQLException, CopyNotBuiltException {
     session = replica.open(scope, "collect");
     session.execute(
@@ -105,7 +112,9 @@ public final class OldVersionCollector {
     session.execute("SET check_function_bodies = off");
     only = session.number("SHOW server_version_num") >= 180000 ? "ONLY " : "";
     catalogVersions = new CatalogVersions(session);
-    compaction = new Compaction(session, compactWithin);
+    compaction = new Compaction(session, settings.compactWithin());
+    cutoffs = new CutoffKeeper(session, new CutoffPolicy(settings.cutoffCapBytes()), pins);
+    tags = new TagCollector(session);
   }
 
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
@@ -116,7 +125,7 @@ public final class OldVersionCollector {
       long started = System.nanoTime();
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
       Bounds bounds = allowed.get();
-      Lsn versions = bounds.versions().min(removableUpTo(consistent));
+      Lsn versions = cutoffs.admit(bounds.versions().min(removableUpTo(consistent)));
       Map<Integer, String> removable = removableWhileQuarantined(bounds.elsewhere(), versions);
       readStatistics();
       snapshotWatch.observe(session, statistics);
@@ -130,12 +139,16 @@ public final class OldVersionCollector {
             "VACUUM (SKIP_LOCKED) tidemark.consistent"
                 + (snapshotWatch.isUnchanged() ? "" : ", tidemark_data.channel"));
       }
+      if (cutoffs.refresh()) {
+        emptyAt.clear();
+        firstLive.clear();
+      }
       catalogNumber = catalogVersions.latestAfter(catalogNumber.number()).orElse(catalogNumber);
       sweep(catalogNumber.source(), versions, bounds.handovers());
-      collectTags(catalogNumber.catalog());
-      collect("inserted", versions, ANY_VERSION);
-      collect("handover", bounds.handovers().min(consistent), ANY_VERSION);
-      collect("fragment", bounds.handovers().min(consistent), ANY_VERSION);
+      collectTags(catalogNumber.catalog(), versions);
+      collect("inserted", versions, ANY_VERSION, ANY_VERSION);
+      collect("handover", bounds.handovers().min(consistent), ANY_VERSION, ANY_VERSION);
+      collect("fragment", bounds.handovers().min(consistent), ANY_VERSION, ANY_VERSION);
       maintain(catalogNumber.catalog(), versions, removable);
       // Use about half a core at most. But a long pass means that the collector is behind, and a
       // long pause would add to that.
@@ -157,6 +170,7 @@ public final class OldVersionCollector {
             emptyAt.remove(name);
             firstLive.remove(name);
             collectedAt.remove(name);
+            cutoffs.forget(name);
           }
         });
   }
@@ -194,7 +208,12 @@ public final class OldVersionCollector {
       }
     }
     for (int table : undoSchedule.choose(uncollected(layouts), layouts.size())) {
-      collect(layouts.get(table).name("undo"), bound, removable.getOrDefault(table, ANY_VERSION));
+      collectUndo(layouts.get(table), bound, removable.getOrDefault(table, ANY_VERSION));
+    }
+    try {
+      cutoffs.storeSizes();
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
     }
     analyze(layouts);
     for (TableLayout layout : layouts.values()) {
@@ -203,6 +222,22 @@ public final class OldVersionCollector {
       }
       setFillfactor(layout);
       compact(layout);
+    }
+  }
+
+  private void collectUndo(TableLayout layout, Lsn bound, String removable) throws SQLException {
+    KeptVersions kept = new KeptVersions(layout.table(), cutoffs.kept());
+    collect(
+        layout.name("undo"),
+        bound,
+        removable + " AND " + kept.isUnneeded(),
+        "(%s OR NOT %s)".formatted(kept.isUnneeded(), kept.endedBy(bound)));
+    try {
+      cutoffs.measure(layout.table(), bound);
+    } catch (SQLException e) {
+      if (!UNDEFINED_COLUMN.equals(e.getSQLState())) {
+        rethrowUnlessLocked(e);
+      }
     }
   }
 
@@ -217,7 +252,7 @@ public final class OldVersionCollector {
         long added = Math.abs(now.inserts() - collectedAt.getOrDefault(name, 0L));
         found.add(
             new UndoSchedule.Undo(
-                layout.table().id(), now.rows(), countsInserts ? added : Long.MAX_VALUE));
+                layout.table().id(), now.rows(), countsInserts ? added : Long.MAX_VALUE, cutoffs.keptRows(name)));
       }
     }
     return found;
@@ -256,9 +291,9 @@ public final class OldVersionCollector {
     }
   }
 
-  private void collectTags(Catalog catalog) throws SQLException {
+  private void collectTags(Catalog catalog, Lsn floor) throws SQLException {
     try {
-      unvacuumed.addAll(new TagCollector(session).collect(catalog));
+      unvacuumed.addAll(tags.collect(catalog, floor, cutoffs.kept()));
     } catch (SQLException e) {
       rethrowUnlessLocked(e);
     }
@@ -276,7 +311,8 @@ public final class OldVersionCollector {
     return known >= 0 && !stillEmpty;
   }
 
-  private void collect(String name, Lsn bound, String removable) throws SQLException {
+  /** {@code pending} is the condition for a version that a later pass has to look at. */
+  private void collect(String name, Lsn bound, String removable, String pending) throws SQLException {
     if (!needsCollecting(name)) {
       return;
     }
@@ -302,7 +338,7 @@ public final class OldVersionCollector {
         inflateRowEstimate(table);
       }
     }
-    Optional<String> left = firstRow(rest);
+    Optional<String> left = firstRow(rest + " AND " + pending);
     firstLive.put(name, left.orElse(from));
     // The remaining rows are above the bound. With -1, the table is skipped until something
     // changes.

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.ddl;
 
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import java.sql.Array;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -188,7 +189,7 @@ public final class SchemaChangeBarriers {
     }
     List<StagedChanges.Barrier> run =
         step.run().stream().limit(Math.min(arrivals.commonRunLength(), groupLimit.get())).toList();
-    int made = keepDefinitions(session, run, 0);
+    int made = keepRecords(session, run, 0);
     if (made < run.size()) {
       List<StagedChanges.Barrier> rest = run.subList(made, run.size());
       rememberName(read(rest.get(0)));
@@ -196,7 +197,7 @@ public final class SchemaChangeBarriers {
       Scope evicting = eviction.clearWayFor(session);
       inProgress = first.name();
       try (evicting) {
-        made += keepDefinitions(session, rest, migrate(session, rest));
+        made += keepRecords(session, rest, migrate(session, rest));
       } finally {
         inProgress = 0;
       }
@@ -212,16 +213,19 @@ public final class SchemaChangeBarriers {
   }
 
   /**
-   * Stores the definitions among the {@code made} first barriers, and those that follow them
+   * Stores the definitions and cut-offs among the {@code made} first barriers, and those that follow them
    * directly, since they change nothing else. Returns how many barriers are finished then.
    */
-  private static int keepDefinitions(Session session, List<StagedChanges.Barrier> run, int made)
+  private static int keepRecords(Session session, List<StagedChanges.Barrier> run, int made)
       throws SQLException {
     int next = 0;
     for (; next < run.size(); next++) {
       StagedChanges.Barrier barrier = run.get(next);
-      if (read(barrier) instanceof SchemaChange.Redefined report) {
+      SchemaChange change = read(barrier);
+      if (change instanceof SchemaChange.Redefined report) {
         new StoredDefinitions(session).add(barrier.commit(), barrier.name(), report);
+      } else if (change instanceof SchemaChange.Cutoff cutoff) {
+        new CutoffTable(session).apply(cutoff, barrier.commit());
       } else if (next >= made) {
         break;
       }
@@ -235,7 +239,7 @@ public final class SchemaChangeBarriers {
 
   private void rememberName(SchemaChange schemaChange) {
     if (!(schemaChange instanceof SchemaChange.End
-        || schemaChange instanceof SchemaChange.Redefined)) {
+        || schemaChange instanceof SchemaChange.Redefined || schemaChange instanceof SchemaChange.Cutoff)) {
       displayName = name(schemaChange);
     }
   }

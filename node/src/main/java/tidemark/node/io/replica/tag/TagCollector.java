@@ -1,5 +1,10 @@
 package tidemark.node.io.replica.tag;
 
+import tidemark.core.log.Lsn;
+import tidemark.core.cutoff.KeptLsns;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.HashMap;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,44 +17,75 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.TableLayout;
 
-/** Forgets the ranges that no one needs, after removing the versions that their tags have ended. */
-public record TagCollector(Session session) {
+/**
+ * Forgets the ranges that no one needs, after removing the versions that their tags have ended. A
+ * range that was committed after a cut-off stays, with just the versions that cut-offs need.
+ */
+public final class TagCollector {
   private static final String UNNEEDED = Sql.load(TagCollector.class, "unneeded.sql");
 
-  /** Returns the names of the undo tables from which it has deleted. */
-  public List<String> collect(Catalog catalog) throws SQLException {
-    long[] ranges =
-        session
-            .list(
-                "SELECT first_tag FROM tidemark_data.tag_range r WHERE\n" + UNNEEDED,
-                row -> row.getLong(1))
-            .stream()
-            .mapToLong(Long::longValue)
-            .toArray();
-    if (ranges.length == 0) {
+  private record Range(long firstTag, Lsn commit) {}
+
+  private final Session session;
+
+  /** The ranges that stay for cut-offs, each with the LSNs below its commit when it was collected. */
+  private final Map<Range, KeptLsns> staying = new HashMap<>();
+
+  public TagCollector(Session session) {
+    this.session = session;
+  }
+
+  /**
+   * Returns the names of the undo tables from which it has deleted.
+   *
+   * @param kept has to be complete up to {@code floor}
+   */
+  public List<String> collect(Catalog catalog, Lsn floor, KeptLsns kept) throws SQLException {
+    List<Range> ranges =
+        new ArrayList<>(
+            session.list(
+                "SELECT first_tag, CASE WHEN state = 'COMMITTED' AND tables <> '{}' THEN commit_lsn END"
+                    + " FROM tidemark_data.tag_range r WHERE\n"
+                    + UNNEEDED,
+                row -> new Range(row.getLong(1), new Lsn(row.getLong(2)))));
+    staying.keySet().retainAll(Set.copyOf(ranges));
+    ranges.removeIf(
+        each -> !floor.covers(each.commit()) || kept.below(each.commit()).equals(staying.get(each)));
+    if (ranges.isEmpty()) {
       return List.of();
     }
+
     List<String> changed = new ArrayList<>();
-    for (Map.Entry<Integer, String> tags : tagsByTable(ranges)) {
+    for (Map.Entry<Integer, String> tags : tagsByTable(firstTags(ranges.stream()))) {
       Optional<Table> table = catalog.table(tags.getKey());
       if (table.isEmpty()) {
         return changed; // The catalog is out of date.
       }
       TableLayout layout = new TableLayout(table.get());
       session.execute(
-          "DELETE FROM %s WHERE _tm_to >= %d AND _tm_to <@ %s::int8multirange"
-              .formatted(layout.undo(), TagRange.LOWEST_TAG, Sql.literal(tags.getValue())));
+          "DELETE FROM %s WHERE _tm_to >= %d AND _tm_to <@ %s::int8multirange AND %s"
+              .formatted(layout.undo(), TagRange.LOWEST_TAG, Sql.literal(tags.getValue()),
+                  new KeptVersions(table.get(), kept).isUnneeded()));
       changed.add(layout.name("undo"));
     }
+
+    ranges.forEach(each -> staying.put(each, kept.below(each.commit())));
+    staying.values().removeIf(KeptLsns::isEmpty);
     // A schema change may have retired some of that storage meanwhile.
     session.call(
-        "WITH gone AS (DELETE FROM tidemark_data.tag_range r WHERE first_tag = ANY (?) AND\n"
+        "WITH spent AS (SELECT first_tag, last_tag FROM tidemark_data.tag_range r WHERE first_tag = ANY (?) AND\n"
             + UNNEEDED
-            + " RETURNING first_tag, last_tag)"
-            + " DELETE FROM tidemark_data.slice USING gone WHERE tag BETWEEN first_tag AND last_tag",
-        ranges);
+            + " FOR UPDATE), gone AS (DELETE FROM tidemark_data.tag_range"
+            + " WHERE first_tag = ANY (?) AND first_tag IN (SELECT first_tag FROM spent))"
+            + " DELETE FROM tidemark_data.slice USING spent WHERE tag BETWEEN first_tag AND last_tag",
+        firstTags(ranges.stream()),
+        firstTags(ranges.stream().filter(each -> !staying.containsKey(each))));
     session.execute("VACUUM (SKIP_LOCKED) tidemark_data.tag_range");
     return changed;
+  }
+
+  private static long[] firstTags(Stream<Range> ranges) {
+    return ranges.mapToLong(Range::firstTag).toArray();
   }
 
   private List<Map.Entry<Integer, String>> tagsByTable(long[] ranges) throws SQLException {

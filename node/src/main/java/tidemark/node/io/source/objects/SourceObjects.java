@@ -274,6 +274,7 @@ public final class SourceObjects {
     values.put(
         "make_notes_private",
         new SourceCatalog(name + "_notes").query("revoke-default-privileges.sql", Map.of()));
+    values.put("make_cutoff_private", new SourceCatalog("tidemark_cutoff").query("revoke-default-privileges.sql", Map.of()));
     values.put("describe_common", Sql.literal(catalog.describingInTrigger(false)));
     values.put("describe_thoroughly", Sql.literal(catalog.describingInTrigger(true)));
     String types = catalog.query("types.sql", Map.of("roots", "SELECT unnest($1)"));
@@ -389,6 +390,7 @@ public final class SourceObjects {
       BUSY.warn("waiting for a transaction on the source that has read Tidemark's objects to end");
       session.execute("SELECT pg_sleep(1)");
     }
+    session.execute(new SourceCatalog(name).query("remove-cutoff.sql", Map.of()));
   }
 
   private static void withdraw(Session session, String name) throws SQLException {

@@ -1,5 +1,8 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.io.replica.cutoff.CutoffTable;
+import tidemark.node.base.postgres.Session;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
@@ -273,12 +276,18 @@ public final class CopyConnection {
         later,
         new Retry("collecting old rows on " + name),
         inner ->
-            new OldVersionCollector(inner, replica, term.config().apply().compactWithin())
+            new OldVersionCollector(inner, replica, term.config().apply(), this::pins)
                 .run(this::horizons));
     scope.spawnAfterWithRetry(
         later,
         new Retry("building indexes on " + name),
         inner -> new IndexBuilder(replica.open(inner, "index")).run());
+  }
+
+  private Optional<Set<Lsn>> pins(Session collector) throws SQLException {
+    return copy.behindHead()
+        ? Optional.ofNullable(term.pinsOnHeads().get(site.name()))
+        : Optional.of(CutoffTable.pinsOn(collector));
   }
 
   private OldVersionCollector.Bounds horizons() {

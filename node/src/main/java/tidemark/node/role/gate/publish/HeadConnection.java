@@ -1,5 +1,6 @@
 package tidemark.node.role.gate.publish;
 
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -127,8 +128,8 @@ public final class HeadConnection {
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);
       checkSiteNotPromoted(session);
-      if (action instanceof HeadAction.Publish || action instanceof HeadAction.Serve) {
-        upkeep.runIfDue();
+      if ((action instanceof HeadAction.Publish || action instanceof HeadAction.Serve) && upkeep.runIfDue()) {
+        term.pinsOnHeads().put(name, CutoffTable.pinsOn(session.session()));
       }
       if (action instanceof HeadAction.Activate activate) {
         boolean isFirst = recorded.value().epoch() == 0;

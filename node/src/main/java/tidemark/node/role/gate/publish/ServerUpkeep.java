@@ -46,12 +46,14 @@ final class ServerUpkeep {
     run();
   }
 
-  /** Call it outside a transaction. */
-  void runIfDue() throws SQLException {
-    if (System.nanoTime() - checkedNanos > INTERVAL_NANOS) {
+  /** Call it outside a transaction. Returns whether it was due. */
+  boolean runIfDue() throws SQLException {
+    boolean isDue = System.nanoTime() - checkedNanos > INTERVAL_NANOS;
+    if (isDue) {
       run();
       new FreedColumns(session).liftOverdue();
     }
+    return isDue;
   }
 
   private void run() throws SQLException {

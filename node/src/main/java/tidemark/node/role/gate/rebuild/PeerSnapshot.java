@@ -45,6 +45,7 @@ final class PeerSnapshot {
           "tidemark_data.quarantine",
           "tidemark_data.catalog",
           "tidemark_data.redefinition",
+          "tidemark_data.cutoff",
           "tidemark.definitions");
 
   private static final String COLUMNS =

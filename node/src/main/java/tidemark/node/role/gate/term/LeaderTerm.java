@@ -1,5 +1,8 @@
 package tidemark.node.role.gate.term;
 
+import tidemark.core.log.Lsn;
+import java.util.Set;
+import java.util.Map;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -14,7 +17,11 @@ import tidemark.node.io.replica.follow.NotCarried;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
 
-/** What the gate's threads work with during one term as its leader. */
+/**
+ * What the gate's threads work with during one term as its leader.
+ *
+ * @param pinsOnHeads by site, the LSNs that readers were last seen to hold on its active head
+ */
 public record LeaderTerm(
     Config config,
     Setup setup,
@@ -23,7 +30,7 @@ public record LeaderTerm(
     Leadership leadership,
     ControllerDriver controller,
     Supplier<DatabaseSettings> sourceSettings,
-    NotCarried notCarried) {
+    NotCarried notCarried, Map<String, Set<Lsn>> pinsOnHeads) {
   Optional<SourceNotes> sourceNotes(Scope scope) throws SQLException {
     return Source.of(config).notes(scope, setup.slot());
   }

@@ -66,6 +66,8 @@ END $$;
 CREATE TABLE tidemark_data.served (lowest int8, highest int8, fence int8);
 CREATE TABLE tidemark_data.changed (relation int4, lsn int8);
 CREATE TABLE tidemark_data.locked_on_shards (name text);
+CREATE TABLE tidemark_data.kept_on_shards (
+  name text, lsn int8, created_at timestamptz, expires_at timestamptz, ended int8, lost text, bytes int8, changed int4[]);
 
 -- Closes this session's connection to a server. The extension's own name for it may be in a schema that a user controls.
 CREATE FUNCTION tidemark_data.disconnect(server text) RETURNS boolean LANGUAGE C STRICT
@@ -74,8 +76,12 @@ CREATE FUNCTION tidemark_data.disconnect(server text) RETURNS boolean LANGUAGE C
 {servers}
 
 -- A restore can leave two rows; see schemas.sql. A reader then has to get as far as the guard.
-CREATE FUNCTION tidemark.lsn() RETURNS int8
-  LANGUAGE sql STABLE PARALLEL SAFE RETURN (SELECT lsn FROM tidemark.consistent LIMIT 1);
+CREATE FUNCTION tidemark.lsn() RETURNS int8 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  seen int8 := (SELECT lsn FROM tidemark.consistent LIMIT 1);
+BEGIN
+  RETURN CASE WHEN current_setting('tidemark.as_of', true) <> '' THEN tidemark.as_of_lsn(seen) ELSE seen END;
+END $$;
 
 {readable}
 
@@ -187,7 +193,7 @@ END $$;
 CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF (SELECT relation <> ALL (mismatched) FROM tidemark.consistent LIMIT 1) THEN
-    RETURN true;
+    RETURN CASE WHEN current_setting('tidemark.as_of', true) <> '' THEN tidemark.matches_cutoff(name, relation) ELSE true END;
   END IF;
   RAISE 'table % has been changed since this snapshot', name
     USING ERRCODE = '40001',

@@ -25,6 +25,8 @@ BEGIN
         DETAIL = 'Tidemark could not follow a change to it or to one of its partitions, '
           'or "tidemark resync" was run for it.',
         HINT = 'Try again later. "tidemark status" and the view tidemark.closed_tables give the reason and the fix.';
+  ELSIF current_setting('tidemark.as_of', true) <> '' THEN
+    RETURN tidemark.refuse_changed_since_cutoff(name);
   END IF;
   RAISE 'table % has been changed or truncated since this snapshot', name USING ERRCODE = '40001',
     HINT = 'Try again, in a new transaction.';
@@ -32,17 +34,18 @@ END $$;
 
 -- Not truly IMMUTABLE: the planner calls it once, and the plan keeps the result. The consistent LSN only grows,
 -- so it stays a lower bound wherever the plan runs under a later snapshot. guard() refuses any other,
--- and an open cursor, which may yet run the plan under its own, gets no bound.
+-- and an open cursor, which may yet run the plan under its own, gets no bound. The plan may be run at any cut-off.
 CREATE FUNCTION tidemark.floor() RETURNS int8 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
   PERFORM FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) '' LIMIT 1;
-  RETURN CASE WHEN FOUND THEN 0 ELSE coalesce(tidemark.lsn(), 0) END;
+  RETURN CASE WHEN FOUND THEN 0 ELSE coalesce(least(tidemark.lsn(), tidemark.oldest_cutoff()), 0) END;
 END $$;
 
 -- Called once by the planner, like floor(). It only picks between two plans, both right under any snapshot.
 CREATE FUNCTION tidemark.is_long_transaction() RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
-  RETURN pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now() OPERATOR(pg_catalog.>) interval '5 s';
+  RETURN pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) pg_catalog.now() OPERATOR(pg_catalog.>) interval '5 s'
+    OR tidemark.oldest_cutoff() IS NOT NULL;
 END $$;
 
 CREATE FUNCTION tidemark.refuse_newer_plan() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$

@@ -60,6 +60,8 @@ CREATE FUNCTION {name}.uninstall() RETURNS void LANGUAGE plpgsql SECURITY DEFINE
 BEGIN
   {silence_triggers}
   DROP SCHEMA {name} CASCADE;
+  PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+  {remove_cutoff}
 END $delegated$;
 
 {revoke_default_privileges}

@@ -60,6 +60,8 @@ BEGIN
      WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock'), $1, $2);
 END $body$;
 
+{cutoff}
+
 -- The selection of tables ---------------------------------------------------------------------------------------------
 
 CREATE FUNCTION {name}.is_selected(oid) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';

@@ -1,0 +1,204 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Commands.json;
+import static tidemark.it.fixture.Copies.awaitWrittenEarly;
+import static tidemark.it.fixture.Copies.undoTable;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.onceOpen;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** Readers get the source's state at a named commit, or at a pin, while replication goes on. */
+class CutoffsTest {
+  private static final int ACCOUNTS = 40_000;
+  private static final String SCHEMA =
+      """
+      CREATE TABLE accounts (id int PRIMARY KEY, balance int8, note text);
+      INSERT INTO accounts SELECT id, id, repeat('n', 200) FROM generate_series(1, %d) id;
+      CREATE TABLE log (id int); INSERT INTO log VALUES (1), (1), (2);
+      CREATE TABLE altered (id int PRIMARY KEY)
+      """
+          .formatted(ACCOUNTS);
+  private static final String BOOKS =
+      "SELECT concat_ws(' ', count(*), sum(id * balance), (SELECT array_agg(id ORDER BY id) FROM log)) FROM accounts";
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "OLD_TO_NEW_SHARDS"})
+  void theBooksStayAsTheyWereUntilTheCutoffIsDropped(Pairing pairing) throws SQLException {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = pairing.start(source, cluster -> cluster.channels(4))) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        String monday = closeWithABatch(running, "monday");
+        source.execute("UPDATE accounts SET balance = 0 WHERE id < 9; DELETE FROM log WHERE id = 2");
+        finish(replication.cluster().command("cutoff", "create", "tuesday"), 0);
+        String tuesday = source.value(BOOKS);
+        closeWithABatch(running, "undone");
+        source.execute(
+            "SELECT tidemark_cutoff.drop('undone')",
+            "BEGIN; SAVEPOINT s; SELECT tidemark_cutoff.create('monday'); ROLLBACK TO s; TRUNCATE log; COMMIT",
+            "UPDATE accounts SET id = -id WHERE id < 99",
+            "ALTER TABLE altered ADD more int");
+        replication.catchUp();
+        replication.run().kill();
+        replication.run().restart();
+        // One version of each account for Monday, and of eight for Tuesday.
+        awaitUndo(running, ACCOUNTS + 8);
+
+        try (Connection reader = replication.replica().connect()) {
+          assertThat(answer(reader, "PREPARE books AS " + BOOKS)).isEmpty();
+          assertThat(answer(reader, "EXECUTE books")).isEqualTo(source.value(BOOKS));
+          assertThat(answer(reader, "SET tidemark.as_of = monday; EXECUTE books")).isEqualTo(monday);
+          assertThat(answer(reader, "SET tidemark.as_of = tuesday; " + BOOKS)).isEqualTo(tuesday);
+          assertThat(answer(reader, "TABLE altered")).isEqualTo("55000");
+          assertThat(answer(reader, "SET tidemark.as_of = undone; " + BOOKS)).isEqualTo("42704");
+        }
+        replication.awaitRows(
+            replication.replica(), "SELECT name, state, bytes > 8e6 FROM tidemark.cutoffs", "monday|kept|f", "tuesday|kept|t");
+        assertThat(json(finish(replication.cluster().command("cutoff", "list", "--json"), 0)).findValuesAsText("name"))
+            .containsExactly("monday", "tuesday");
+
+        finish(replication.cluster().command("cutoff", "drop", "monday"), 0);
+        source.execute("SELECT tidemark_cutoff.create('tuesday', '1 s')");
+        replication.awaitRows(replication.replica(), "SELECT name, state FROM tidemark.cutoffs", "tuesday|expired");
+        awaitUndo(running, 0);
+        running.copies().forEach(copy -> replication.awaitRows(copy, "TABLE tidemark_data.tag_range"));
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "NEW_TO_OLD_SHARDS"})
+  void aPinLastsWithItsSessionAndTheCapEndsWhatKeepsTooMuch(Pairing pairing) throws SQLException {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(SCHEMA);
+    try (Pairing.Running running = pairing.start(source, cluster -> cluster.set("apply.cutoff-cap", "1MB"))) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      try (Connection reader = replication.replica().connect()) {
+        String pinned = source.value(BOOKS);
+        assertThat(answer(reader, "SET default_transaction_read_only = on")).isEmpty();
+        String pin = answer(reader, "SELECT tidemark.pin()");
+        running.copies().forEach(copy -> replication.awaitRows(copy, "SELECT name FROM tidemark_data.cutoff", pin));
+        for (int round = 0; round < 5; round++) {
+          source.execute("UPDATE accounts SET balance = balance + 1 WHERE id <= 10");
+        }
+        replication.catchUp();
+        awaitUndo(running, 10);
+        assertThat(answer(reader, BOOKS)).isEqualTo(pinned);
+      }
+      awaitUndo(running, 0);
+
+      source.execute("SELECT tidemark_cutoff.create('large')", "UPDATE accounts SET balance = 0");
+      replication.awaitRows(replication.replica(), "SELECT name, state FROM tidemark.cutoffs", "large|over cap");
+      try (Connection reader = replication.replica().connect()) {
+        assertThat(answer(reader, "SET tidemark.as_of = large; " + BOOKS)).isEqualTo("55000");
+      }
+      awaitUndo(running, 0);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void creatingOneTakesAPrivilegeAndReadingOneGivesNoFormerRights() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            """
+            CREATE ROLE cutoff_clerk; CREATE TABLE staff (name name PRIMARY KEY); INSERT INTO staff VALUES ('cutoff_clerk');
+            CREATE FUNCTION is_staff() RETURNS bool LANGUAGE plpgsql STABLE AS 'BEGIN RETURN current_user IN (TABLE staff); END';
+            CREATE FUNCTION is_odd(n int) RETURNS bool LANGUAGE plpgsql STABLE AS 'BEGIN RETURN n % 2 = 1; END';
+            CREATE TABLE direct AS SELECT generate_series(1, 4) AS id;
+            CREATE TABLE by_query AS TABLE direct; CREATE TABLE by_call AS TABLE direct; CREATE TABLE revoked AS TABLE direct;
+            CREATE POLICY p ON direct USING (is_odd(id)); ALTER TABLE direct ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY p ON by_query USING (current_user IN (TABLE staff)); ALTER TABLE by_query ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY p ON by_call USING (is_staff()); ALTER TABLE by_call ENABLE ROW LEVEL SECURITY;
+            GRANT SELECT ON ALL TABLES IN SCHEMA public TO cutoff_clerk
+            """)) {
+      replication.catchUp();
+      Database source = replication.source();
+      String create = "SET ROLE cutoff_clerk; SELECT tidemark_cutoff.create('%s')";
+      source.execute("GRANT USAGE ON SCHEMA tidemark_cutoff TO cutoff_clerk");
+      assertThat(refusal(source, create.formatted("eod"))).isEqualTo("42501");
+      source.execute("GRANT EXECUTE ON FUNCTION tidemark_cutoff.create TO cutoff_clerk");
+      assertThat(refusal(source, create.formatted("0/1"))).isEqualTo("22023");
+      source.execute(create.formatted("eod"));
+      source.execute(
+          "DELETE FROM staff; DELETE FROM direct; REVOKE SELECT ON revoked FROM cutoff_clerk",
+          "ALTER POLICY p ON direct USING (is_odd(id) AND id > 1)");
+      replication.catchUp();
+
+      try (Connection reader = replication.replica().connect()) {
+        assertThat(answer(reader, "SET tidemark.as_of = eod; SELECT sum(id) FROM by_call")).isEqualTo("10");
+        assertThat(answer(reader, "SET ROLE cutoff_clerk; SELECT sum(id) FROM direct")).isEqualTo("3");
+        for (String table : List.of("by_query", "by_call", "revoked")) {
+          assertThat(answer(reader, "TABLE " + table)).as(table).isEqualTo("42501");
+        }
+      }
+    }
+  }
+
+  /** Returns the books at its commit. Its rows are written before that, under tags. */
+  private static String closeWithABatch(Pairing.Running running, String name) throws SQLException {
+    Database source = running.replication().source();
+    try (OpenTransaction batch =
+        OpenTransaction.on(
+            source,
+            "BEGIN; SELECT tidemark_cutoff.create('%s'); UPDATE accounts SET balance = balance + 7".formatted(name))) {
+      running.copies().forEach(copy -> awaitWrittenEarly(copy, "accounts"));
+      batch.execute("COMMIT");
+    }
+    return source.value(BOOKS);
+  }
+
+  private static void awaitUndo(Pairing.Running running, int versions) {
+    eventually(
+        () ->
+            assertThat(
+                    running.copies().stream()
+                        .map(copy -> copy.value("SELECT count(*) FROM " + undoTable(copy, "accounts")))
+                        .mapToInt(Integer::parseInt)
+                        .sum())
+                .as(running.replication().cluster()::logTails)
+                .isEqualTo(versions));
+  }
+
+  /** The first value of the last query, or the SQLSTATE. A 40001 is waited out. */
+  private static String answer(Connection reader, String script) {
+    return onceOpen(
+        () -> {
+          try (Statement statement = reader.createStatement()) {
+            String value = "";
+            for (boolean hasRows = statement.execute(script);
+                hasRows || statement.getUpdateCount() >= 0;
+                hasRows = statement.getMoreResults()) {
+              ResultSet rows = statement.getResultSet();
+              value = hasRows && rows.next() ? rows.getString(1) : value;
+            }
+            return value;
+          } catch (SQLException e) {
+            return e.getSQLState();
+          }
+        });
+  }
+}

@@ -1,0 +1,166 @@
+package tidemark.node.command.cli;
+
+import tidemark.core.ProblemException;
+import tidemark.node.Json;
+import tidemark.node.bootstrap.setup.Setup;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.cutoff.CutoffListing;
+import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.role.SameReplicatorCheck;
+import tidemark.node.status.TextTable;
+
+@Command(
+    name = "cutoff",
+    description = "Name a commit, and keep the state as of it readable while replication goes on.",
+    footer = {
+      "%nExamples:",
+      "  tidemark cutoff create 2027-01-08 --keep 90d",
+      "  tidemark cutoff list",
+      "%nOn the replica: SET tidemark.as_of = '2027-01-08';",
+      "In a transaction on the source: SELECT tidemark_cutoff.create('2027-01-08');"
+    })
+final class CutoffCommand {
+  private static final String INVALID_PARAMETER = "22023";
+
+  private record Result(List<CutoffListing.Entry> cutoffs, List<String> pendingSites) {}
+
+  /** What creating and dropping share. */
+  static final class Change {
+    @Mixin private ReplicatorOptions replicator;
+
+    @Parameters(paramLabel = "NAME", description = "Up to 63 printable ASCII characters.")
+    private String name;
+
+    @Option(names = "--no-wait", description = "Return once the source has committed it.")
+    private boolean noWait;
+
+    private Config config() {
+      Config config = replicator.databases();
+      SameReplicatorCheck.ofAll(config);
+      return config;
+    }
+
+    /** Returns the sites that have not got as far as the commit. */
+    private List<String> commit(Config config, Optional<Duration> keep) throws Exception {
+      Lsn commit = announce(config, name, keep);
+      return noWait
+          ? config.sites().stream().map(Site::name).toList()
+          : SiteWait.pending(config.sites(), () -> replicator.findAgain(config), commit);
+    }
+
+    private int report(String done, Result result) {
+      if (replicator.json) {
+        System.out.println(Json.write(result));
+      } else if (noWait) {
+        System.out.println("Committed on the source. \"tidemark cutoff list\" shows each site.");
+      } else {
+        System.out.println(done + SiteWait.exception(result.pendingSites()));
+      }
+      return noWait || result.pendingSites().isEmpty() ? 0 : 1;
+    }
+  }
+
+  @Command(name = "create", description = "Name a new commit of the source, and wait until every site can show it.")
+  int create(
+      @Mixin Change change,
+      @Option(
+              names = "--keep",
+              paramLabel = "TIME",
+              defaultValue = "30d",
+              description = "How long until it expires (default: ${DEFAULT-VALUE}).")
+          Duration keep)
+      throws Exception {
+    Config config = change.config();
+    if (!CutoffListing.of(config.sites()).readable(change.name).isEmpty()) {
+      throw new ProblemException(
+          "cut-off \"%s\" already exists".formatted(change.name), "", "Choose another name, or drop it first.");
+    }
+    change.commit(config, Optional.of(keep));
+
+    List<CutoffListing.Entry> made = CutoffListing.of(config.sites()).readable(change.name);
+    List<String> pending = new ArrayList<>(config.sites().stream().map(Site::name).toList());
+    made.forEach(each -> pending.remove(each.site()));
+    String at = made.isEmpty() ? "" : " at " + made.get(0).lsn();
+    return change.report("Created cut-off " + change.name + at, new Result(made, pending));
+  }
+
+  @Command(name = "drop", description = "Drop a cut-off on every site, and free its disk.")
+  int drop(@Mixin Change change) throws Exception {
+    Config config = change.config();
+    CutoffListing listing = CutoffListing.of(config.sites());
+    if (listing.problems().isEmpty() && listing.entries().stream().noneMatch(each -> each.name().equals(change.name))) {
+      throw new ProblemException(
+          "cut-off \"%s\" does not exist".formatted(change.name),
+          "No site has it, or none has reached it yet.",
+          "See \"tidemark cutoff list\".");
+    }
+    List<String> pending = change.commit(config, Optional.empty());
+    return change.report("Dropped cut-off " + change.name, new Result(List.of(), pending));
+  }
+
+  @Command(name = "list", description = "Show each site's cut-offs and pins, and their disk.")
+  int list(@Mixin ReplicatorOptions replicator) {
+    record Listed(List<CutoffListing.Entry> cutoffs, long capBytes) {}
+    Config config = replicator.databases();
+    CutoffListing listing = CutoffListing.of(config.sites());
+    long cap = config.apply().cutoffCapBytes();
+    if (replicator.json) {
+      System.out.println(Json.write(new Listed(listing.entries(), cap)));
+    } else if (!listing.entries().isEmpty()) {
+      TextTable table = new TextTable("name", "site", "LSN", "created", "expires", "state", ">disk");
+      for (CutoffListing.Entry each : listing.entries()) {
+        table.add(each.name(), config.sites().size() > 1 ? each.site() : "", each.lsn(), each.createdAt(),
+            each.expiresAt(), each.state(), Quantity.showBytes(each.bytes()));
+      }
+      table.lines().forEach(System.out::println);
+      System.out.println("Each copy keeps up to " + Quantity.showBytes(cap) + " (apply.cutoff-cap).");
+    } else if (listing.problems().isEmpty()) {
+      System.out.println("There are no cut-offs.");
+    }
+    if (!listing.problems().isEmpty()) {
+      throw new ProblemException(listing.problems());
+    }
+    return 0;
+  }
+
+  /** Returns an LSN that the commit lies at or below. */
+  private static Lsn announce(Config config, String name, Optional<Duration> keep) {
+    if (!(config.source() instanceof DatabaseUri uri)) {
+      throw new ConfigException("only a PostgreSQL source has cut-offs", "", "");
+    }
+    String schema = ResyncCommand.onAnyCopy(config, copy -> Setup.on(new Installation(copy))).slot().name();
+    try (Scope scope = new Scope()) {
+      Session source = Database.source(uri).open(scope, "cutoff");
+      SourceObjects.guarded(source, schema)
+          .call(
+              "SELECT " + schema + ".announce_cutoff(?, nullif(?, '')::interval)",
+              name,
+              keep.map(time -> time.toSeconds() + " s").orElse(""));
+      return source.lsn("SELECT pg_current_wal_flush_lsn()");
+    } catch (SQLException e) {
+      if (INVALID_PARAMETER.equals(e.getSQLState())) {
+        throw new ConfigException(
+            Database.firstLine(e).replaceFirst("^[A-Z]+: ", ""), "", "See \"tidemark cutoff create --help\".");
+      }
+      throw new ProblemException(List.of(Database.source(uri).cannotUse(e)));
+    }
+  }
+}

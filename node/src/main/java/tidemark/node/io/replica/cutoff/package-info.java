@@ -1,0 +1,8 @@
+/**
+ * Cut-offs and pins on the replica: the earlier LSNs that readers can choose by {@code
+ * tidemark.as_of}.
+ *
+ * <p>Each is a row on every copy ({@code CutoffTable}). The row versions that it needs stay in the
+ * undo tables, since the collector leaves them there ({@code CutoffKeeper}).
+ */
+package tidemark.node.io.replica.cutoff;

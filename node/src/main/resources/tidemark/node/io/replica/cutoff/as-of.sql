@@ -1,0 +1,128 @@
+-- How readers use cut-offs and pins, on a single server and on a head alike.
+
+CREATE VIEW tidemark.cutoffs AS
+WITH known AS MATERIALIZED (TABLE tidemark_data.kept)
+SELECT name, '0/0'::pg_lsn + known.lsn AS lsn, min(created_at) AS created_at, expires_at,
+  CASE
+    WHEN min(lost) IS NOT NULL THEN min(lost)
+    WHEN expires_at <= now() THEN 'expired'
+    WHEN expires_at IS NULL THEN 'pinned'
+    WHEN count(*) < (SELECT count(*) FROM known WHERE name = '') THEN 'never kept'
+    ELSE 'kept' END AS state,
+  sum(bytes)::int8 AS bytes
+FROM known, (SELECT lsn FROM tidemark.consistent LIMIT 1) consistent
+WHERE name <> '' AND known.lsn <= consistent.lsn AND consistent.lsn < ended
+GROUP BY name, known.lsn, expires_at ORDER BY 2, 1;
+
+CREATE FUNCTION tidemark_data.refuse_cutoff(name text, loss text) RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF loss IS NULL THEN
+    RAISE 'cut-off "%" does not exist', name USING ERRCODE = '42704',
+      DETAIL = 'It has not reached this site yet, or has been dropped, or a server has been rebuilt since. A pin ends with its session.',
+      HINT = 'See the view tidemark.cutoffs, or run RESET tidemark.as_of.';
+  END IF;
+  RAISE 'cut-off "%" can no longer be read', name USING ERRCODE = '55000',
+    DETAIL = CASE loss
+      WHEN 'expired' THEN 'It has expired.'
+      WHEN 'over cap' THEN 'It was given up, because the cut-offs and pins took more than apply.cutoff-cap, or were over 1,000.'
+      ELSE 'A server learned of it only after its rows were gone, as it does after a rebuild.' END,
+    HINT = 'See the view tidemark.cutoffs, or run RESET tidemark.as_of.';
+END $$;
+
+CREATE FUNCTION tidemark.refuse_changed_since_cutoff(name text) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE 'table % cannot be read at cut-off "%"', name, current_setting('tidemark.as_of') USING ERRCODE = '55000',
+    DETAIL = 'Since then, it or one of its partitions has been created, altered, truncated or resynced.',
+    HINT = 'Use a later cut-off. "tidemark export --as-of" keeps a state across a migration.';
+END $$;
+
+-- The tables with a policy that has a subquery, or calls a function outside pg_catalog.
+CREATE INDEX followed_with_indirect_policy ON tidemark_data.followed (object) WHERE {has_indirect_policy};
+
+-- Whether a routine may read a table. That goes by the words of its text.
+CREATE FUNCTION tidemark_data.may_read_tables(id oid) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+DECLARE
+  body text := (SELECT lower(coalesce(pg_get_function_sqlbody(oid), prosrc) COLLATE "C") FROM pg_proc WHERE oid = id);
+BEGIN
+  RETURN body ~ 'from|table|exec|_to_xml|ts_stat|u&' OR EXISTS (
+    SELECT FROM tidemark_data.followed JOIN pg_proc ON oid = routine
+    WHERE kind = 'ROUTINE' AND oid <> id AND strpos(body, lower(split_part(proname, '"', 1))) > 0);
+END $$;
+
+-- At a cut-off, a policy would find yesterday's rights in the tables that it reads. A statement can change the setting
+-- as it runs, so this is checked wherever a cut-off is read, by what the transaction has locked.
+CREATE FUNCTION tidemark.require_direct_policies(reader name) RETURNS boolean
+  LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET enable_seqscan = off AS $$
+DECLARE
+  refused text;
+BEGIN
+  IF NOT EXISTS (SELECT FROM tidemark_data.followed WHERE {has_indirect_policy}) THEN
+    RETURN true;
+  END IF;
+  WITH locked AS MATERIALIZED (
+    SELECT relation FROM pg_locks WHERE pid = (SELECT coalesce(leader_pid, pid) FROM pg_stat_get_activity(pg_backend_pid())))
+  SELECT limits ->> 'table' INTO refused FROM tidemark_data.followed f
+  WHERE {has_indirect_policy} AND CASE
+    WHEN relation IN (TABLE locked) AND EXISTS (
+        SELECT FROM unnest(ARRAY[reader, session_user, nullif(current_setting('role'), 'none')]::name[]) role
+        WHERE role IS NOT NULL AND NOT (tidemark.standing(
+          limits || jsonb_build_object('unfiltered', wanted -> 'unfiltered', 'readers', ARRAY['public'], 'has_policies', true),
+          role))[1])
+      OR EXISTS (
+        SELECT FROM tidemark_data.owners_view JOIN pg_class ON oid = view
+        WHERE shows = f.object AND oid IN (TABLE locked) AND 'security_barrier=true' = ANY (reloptions))
+    THEN wanted -> 'policies' @> jsonb_build_array(jsonb_build_object('reads_tables', true)) OR EXISTS (
+      SELECT FROM pg_depend JOIN tidemark_data.followed called ON called.routine = refobjid
+      WHERE (classid, objid, refclassid) = ('pg_proc'::regclass, f.routine, 'pg_proc'::regclass)
+        AND tidemark_data.may_read_tables(called.routine)) END;
+  IF FOUND THEN
+    RAISE 'permission denied for table % at a cut-off', refused USING ERRCODE = '42501',
+      DETAIL = 'One of its policies may read other tables, which would give the rights of that time.',
+      HINT = 'Use a role that may see all its rows, or run RESET tidemark.as_of.';
+  END IF;
+  RETURN true;
+END $$;
+
+-- What tidemark.lsn() gives while tidemark.as_of is set. The reader's snapshot has the cut-off only if it has its rows.
+CREATE FUNCTION tidemark.as_of_lsn(consistent int8) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE WHEN consistent > 0 AND tidemark.require_direct_policies(current_user)
+  THEN tidemark.find_cutoff(current_setting('tidemark.as_of'), consistent) ELSE consistent END;
+
+-- A pin is a shared advisory lock, since a read-only session can take one, and it ends with the session.
+CREATE FUNCTION tidemark.key_of_pin(lsn numeric) RETURNS int8 LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN lsn - 9000000000000000000;
+
+CREATE VIEW tidemark.pins AS
+SELECT pid, '0/0'::pg_lsn + pinned AS lsn
+FROM (
+  SELECT pid, (classid::int8 << 32 | objid::int8)::numeric - tidemark.key_of_pin(0) FROM pg_locks
+  WHERE (locktype, objsubid, mode) = ('advisory', 1, 'ShareLock')
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())) held(pid, pinned)
+WHERE pinned BETWEEN 1 AND (SELECT max(lsn) FROM tidemark.consistent) OFFSET 0;
+
+CREATE FUNCTION tidemark_data.lsn_of_pin(name text) RETURNS int8 LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN CASE WHEN name COLLATE "C" ~ '^[0-9A-F]{1,7}/[0-9A-F]{1,8}$' THEN name::pg_lsn - '0/0' END;
+
+CREATE FUNCTION tidemark.unpin() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET tidemark.as_of = '';
+  PERFORM pg_advisory_unlock_shared(tidemark.key_of_pin(lsn - '0/0')) FROM tidemark.pins WHERE pid = pg_backend_pid();
+END $$;
+
+-- The collector may pass an LSN between its being read and locked. So a first lock only tells it to stay back.
+CREATE FUNCTION tidemark.pin() RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  earlier int8;
+  pinned pg_lsn;
+BEGIN
+  PERFORM tidemark.unpin();
+  earlier := tidemark.key_of_pin(tidemark.consistent_lsn() - '0/0');
+  PERFORM pg_advisory_lock_shared(earlier);
+  SELECT '0/0'::pg_lsn + tidemark.lsn() INTO pinned;
+  PERFORM pg_advisory_lock_shared(tidemark.key_of_pin(pinned - '0/0'));
+  PERFORM pg_advisory_unlock_shared(earlier), set_config('tidemark.as_of', pinned::text, false);
+  RETURN pinned;
+END $$;
+
+GRANT EXECUTE ON FUNCTION tidemark.as_of_lsn, tidemark.find_cutoff, tidemark.oldest_cutoff, tidemark.require_direct_policies,
+  tidemark.refuse_changed_since_cutoff, tidemark.key_of_pin, tidemark.pin, tidemark.unpin TO PUBLIC;

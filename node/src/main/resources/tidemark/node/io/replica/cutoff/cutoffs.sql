@@ -1,0 +1,55 @@
+-- The cut-offs and pins of a copy; see Cutoff. Unless one is "lost", undo has every version that was current at its LSN.
+-- A pin does not expire. "changed" lists the relations that have had a schema change since.
+CREATE TABLE tidemark_data.cutoff (
+  name text, lsn int8, created_at timestamptz NOT NULL, expires_at timestamptz,
+  ended int8 NOT NULL DEFAULT 9223372036854775807, lost text, bytes int8 NOT NULL DEFAULT 0,
+  changed int4[] NOT NULL DEFAULT '{}', PRIMARY KEY (name, lsn)) WITH (vacuum_truncate = off);
+
+CREATE FUNCTION tidemark_data.keep_cutoff(cutoff_name text, at int8, created timestamptz, expires timestamptz) RETURNS void
+  LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO tidemark_data.cutoff (name, lsn, created_at, expires_at, lost, changed)
+  SELECT cutoff_name, at, created, expires, CASE WHEN at < collected THEN 'never kept' END,
+    -- Later schema changes may have been made in one group with it.
+    ARRAY(SELECT DISTINCT unnest(touched) FROM tidemark_data.catalog WHERE lsn > at)
+  FROM tidemark_data.shard
+  ON CONFLICT (name, lsn) DO UPDATE SET (expires_at, ended) = (excluded.expires_at, excluded.ended);
+END $$;
+
+CREATE FUNCTION tidemark_data.note_change_since_cutoffs() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tidemark_data.cutoff SET changed = ARRAY(SELECT DISTINCT unnest(changed || new.touched))
+  WHERE lsn < new.lsn AND lost IS NULL AND NOT changed @> new.touched;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER note_change_since_cutoffs AFTER INSERT ON tidemark_data.catalog FOR EACH ROW
+  EXECUTE FUNCTION tidemark_data.note_change_since_cutoffs();
+
+-- What as-of.sql goes by. The row without a name has the LSN from which on nothing has been removed.
+CREATE VIEW tidemark_data.kept AS
+SELECT name, lsn, created_at, expires_at, ended, lost, bytes, changed, 0 AS shard FROM tidemark_data.cutoff
+UNION ALL
+SELECT '', collected, NULL, NULL, 9223372036854775807, NULL, 0,
+  ARRAY(SELECT unnest(touched) FROM tidemark_data.catalog WHERE lsn > collected), 0
+FROM tidemark_data.shard;
+
+-- Null if there is none.
+CREATE FUNCTION tidemark.oldest_cutoff() RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER AS $$
+BEGIN
+  RETURN (SELECT lsn FROM tidemark_data.cutoff WHERE lost IS NULL ORDER BY lsn LIMIT 1);
+END $$;
+
+-- See as_of_lsn(). A pin can be read before the collector has noticed it.
+CREATE FUNCTION tidemark.find_cutoff(wanted text, consistent int8) RETURNS int8
+  LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER AS $$
+DECLARE
+  at int8;
+  loss text;
+BEGIN
+  SELECT lsn, coalesce(lost, CASE WHEN expires_at <= now() THEN 'expired' END) INTO at, loss FROM tidemark_data.cutoff
+  WHERE name = wanted AND lsn <= consistent AND consistent < ended;
+  IF NOT FOUND THEN
+    SELECT pin INTO at FROM tidemark_data.shard, tidemark_data.lsn_of_pin(wanted) pin WHERE pin BETWEEN collected AND consistent;
+  END IF;
+  RETURN CASE WHEN at IS NULL OR loss IS NOT NULL THEN tidemark_data.refuse_cutoff(wanted, loss) ELSE at END;
+END $$;
