@@ -31,6 +31,7 @@ import tidemark.node.base.config.ConfigException;
       PauseCommand.class,
       ResumeCommand.class,
       CutoffCommand.class,
+      ExportCommand.class,
       VerifyCommand.class,
       ResyncCommand.class,
       PromoteCommand.class,

@@ -78,6 +78,22 @@ public record Definitions(List<Item> items) {
       return !partitionKey.isEmpty();
     }
 
+    public String create(List<String> declarations) {
+      return "CREATE %sTABLE %s (%s)%s"
+          .formatted(
+              unlogged && !isPartitioned() ? "UNLOGGED " : "",
+              name,
+              String.join(", ", declarations),
+              isPartitioned() ? " PARTITION BY " + partitionKey : "");
+    }
+
+    /** Makes it a partition or a child. */
+    public String join(Relation parent) {
+      return parent.isPartitioned()
+          ? "ALTER TABLE %s ATTACH PARTITION %s %s".formatted(parent.name, name, bound)
+          : "ALTER TABLE %s INHERIT %s".formatted(name, parent.name);
+    }
+
     public boolean isPartitionedByExpression() {
       return partitionKey.indexOf('(') != partitionKey.lastIndexOf('(');
     }
@@ -120,7 +136,19 @@ public record Definitions(List<Item> items) {
       String constraint,
       String parent,
       boolean parsesOwnType)
-      implements Item {}
+      implements Item {
+    public String create() {
+      return "CREATE %sINDEX %s ON ONLY %s USING %s".formatted(unique ? "UNIQUE " : "", name, table, method);
+    }
+
+    public String addConstraint(String definition) {
+      return "ALTER TABLE ONLY %s ADD CONSTRAINT %s %s".formatted(table, name, definition);
+    }
+
+    public String attach() {
+      return "ALTER INDEX %s ATTACH PARTITION %s".formatted(parent, qualifiedName);
+    }
+  }
 
   /**
    * A constraint without an index of its own.

@@ -192,11 +192,7 @@ final class IndexSteps {
       create(index, phase, addConstraint(index, index.constraint())).uses(index.method());
       attach(index, phase);
     } else {
-      String create =
-          "CREATE %sINDEX %s ON ONLY %s USING %s"
-              .formatted(
-                  index.unique() ? "UNIQUE " : "", index.name(), index.table(), index.method());
-      create(index, phase, rights.alter(index.owner(), create)).uses(index.method());
+      create(index, phase, rights.alter(index.owner(), index.create())).uses(index.method());
       complete(index, phase);
     }
   }
@@ -226,8 +222,7 @@ final class IndexSteps {
               rights.link(
                   byName.get(index.parent()).owner(),
                   index.owner(),
-                  "ALTER INDEX %s ATTACH PARTITION %s"
-                      .formatted(index.parent(), index.qualifiedName())))
+                  index.attach()))
           .needs(Fact.MADE, index.qualifiedName())
           .needs(Fact.MADE, index.parent());
     }
@@ -236,8 +231,7 @@ final class IndexSteps {
   private String addConstraint(Index index, String definition) {
     return rights.alter(
         index.owner(),
-        "ALTER TABLE ONLY %s ADD CONSTRAINT %s %s"
-            .formatted(index.table(), index.name(), definition));
+        index.addConstraint(definition));
   }
 
   private static List<Existing> existing(Session session, Table table, OwnObjects ownObjects)

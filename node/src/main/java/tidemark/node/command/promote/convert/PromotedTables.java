@@ -237,9 +237,13 @@ public final class PromotedTables {
   }
 
   /** The names of all the source's objects, those of tables that are left out too. */
-  List<Name> names() {
+  public List<Name> names() {
     return definitions.all(Name.class);
   }
+
+  public Set<Integer> leftOutTables() {
+ return leftOut.keySet();
+ }
 
   /** Whether row security or grants on columns cover some of the table's rows. */
   boolean isLimited(int id) {
@@ -347,7 +351,7 @@ public final class PromotedTables {
     return newTables.contains(id);
   }
 
-  Optional<Relation> relation(int id) {
+  public Optional<Relation> relation(int id) {
     return Optional.ofNullable(kept.get(id));
   }
 
@@ -356,7 +360,7 @@ public final class PromotedTables {
     return Optional.ofNullable(tables.get(id));
   }
 
-  List<Relation> parents(Relation relation) {
+  public List<Relation> parents(Relation relation) {
     return relation.parents().stream().flatMap(id -> relation(id).stream()).toList();
   }
 
@@ -384,7 +388,7 @@ public final class PromotedTables {
   }
 
   /** Empty unless it is a table that the promoted database gets. */
-  List<Relation> withDescendants(int id) {
+  public List<Relation> withDescendants(int id) {
     Set<Relation> found = new LinkedHashSet<>(relation(id).stream().toList());
     children
         .getOrDefault(id, List.of())
@@ -412,7 +416,7 @@ public final class PromotedTables {
    * before their children, and a default partition after its siblings, since attaching a sibling
    * later would scan it.
    */
-  List<List<Relation>> families() {
+  public List<List<Relation>> families() {
     List<List<Relation>> families = new ArrayList<>();
     Set<Integer> seen = new HashSet<>();
     for (Relation relation : kept.values()) {

@@ -178,15 +178,14 @@ record TableSteps(
     UnaryOperator<String> asOwner = sql -> rights.link(parent.owner(), child.owner(), sql);
     if (parent.isPartitioned()) {
       String attach =
-          "ALTER TABLE %s ATTACH PARTITION %s %s"
-              .formatted(parent.name(), child.name(), child.bound());
+          child.join(parent);
       if (proofs.boundsHold(child)) {
         String addCheck = call("check_bound", parent.name(), child.name(), child.bound());
         return withoutScan(child, addCheck, attach, asOwner);
       }
       return asOwner.apply(attach);
     }
-    return asOwner.apply("ALTER TABLE %s INHERIT %s".formatted(child.name(), parent.name()));
+    return asOwner.apply(child.join(parent));
   }
 
   /**
@@ -310,12 +309,7 @@ record TableSteps(
       columns.addAll(
           member.isPresent() ? home.declare(column, member.get()) : home.declare(column));
     }
-    return "CREATE %sTABLE %s (%s)%s"
-        .formatted(
-            relation.unlogged() && !relation.isPartitioned() ? "UNLOGGED " : "",
-            relation.name(),
-            String.join(", ", columns),
-            relation.isPartitioned() ? " PARTITION BY " + relation.partitionKey() : "");
+    return relation.create(columns);
   }
 
   /**

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.sequence;
 
+import java.util.function.Consumer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,6 +52,11 @@ public final class SequencePlanner {
           "The end of the source's WAL was last seen at %s, %,d bytes beyond the final LSN."
               .formatted(recorded.lsn(), recorded.lsn().bits() - finalLsn.bits()));
     }
+    steps.whenCreated(statements(steps::note)); // No client may find one at its start.
+  }
+
+  /** By OID, the statements that set each sequence. */
+  public Map<Integer, String> statements(Consumer<String> notes) throws SQLException {
     Map<Integer, String> values = new HashMap<>();
     for (Sequence sequence : promotedTables.all(Sequence.class)) {
       Optional<SequenceReading.Value> known = exact.of(sequence.owner());
@@ -58,18 +64,18 @@ public final class SequencePlanner {
           sequence.owner(),
           known.isPresent()
               ? setval(sequence, known.get().last(), known.get().called())
-              : estimate(sequence, steps));
+              : estimate(sequence, notes));
     }
-    steps.whenCreated(values); // No client may find one at its start.
+    return values;
   }
 
   /** Returns the statements that set it. */
-  private String estimate(Sequence sequence, ConversionSteps steps) throws SQLException {
+  private String estimate(Sequence sequence, Consumer<String> notes) throws SQLException {
     SequenceEvidence evidence = SequenceEvidence.of(sequence, recorded, marks, finalLsn);
     List<Sequence.Use> columns =
         promotedTables.usesOf(sequence).stream().filter(SequenceEvidence::isNumber).toList();
     if (evidence.position().isEmpty()) {
-      return refuse(sequence, furthest(sequence, columns, false), steps);
+      return refuse(sequence, furthest(sequence, columns, false), notes);
     }
     long unread = finalLsn.bits() - recorded.lsn().bits();
     SequenceReading.Value position = evidence.position().get();
@@ -79,7 +85,7 @@ public final class SequencePlanner {
     SequenceMove move =
         new SequenceMove(sequence, position, unread, furthest(sequence, columns, scans));
     if (!move.isSafe() && !sequence.cycle()) {
-      steps.note(
+      notes.accept(
           "Check sequence %s, which is now at %d: the sequence is too near its limit to add the usual margin."
               .formatted(sequence.name(), move.last()));
     }
@@ -87,9 +93,9 @@ public final class SequencePlanner {
   }
 
   /** At its end, a sequence that does not cycle raises an error for {@code nextval}. */
-  private static String refuse(Sequence sequence, Optional<Long> used, ConversionSteps steps) {
+  private static String refuse(Sequence sequence, Optional<Long> used, Consumer<String> notes) {
     String name = sequence.name();
-    steps.note(
+    notes.accept(
         "WARNING: sequence %s refuses nextval, since its position on the source is not known%s. Choose a value N beyond all that it has given, and run: SELECT setval(%s, N);%s"
             .formatted(
                 name,

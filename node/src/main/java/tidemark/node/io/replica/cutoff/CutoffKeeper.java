@@ -60,6 +60,7 @@ public final class CutoffKeeper {
     CutoffPolicy.Decision decision = policy.decide(table.all(), pins.held(session), horizon);
     try {
       table.record(decision);
+      SchemaAtLsn.storeUpTo(session, horizon);
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw e;

@@ -30,19 +30,28 @@ public record CutoffListing(List<Entry> entries, List<Problem> problems) {
     List<Entry> entries = new ArrayList<>();
     List<Problem> problems = new ArrayList<>();
     for (Site site : sites) {
-      List<Problem> refusals = new ArrayList<>();
-      for (DatabaseUri uri : site.readerEndpoints()) {
-        try (Scope scope = new Scope()) {
-          entries.addAll(on(site, Database.replica(uri).open(scope, "cutoff").withNetworkTimeout(TIMEOUT)));
-          refusals.clear();
-          break;
-        } catch (SQLException e) {
-          refusals.add(Database.replica(uri).cannotUse(e));
-        }
+      try (Scope scope = new Scope()) {
+        entries.addAll(on(site, connect(scope, site).withNetworkTimeout(TIMEOUT)));
+      } catch (SQLException e) {
+        problems.add(new Problem("cannot read site " + site.name(), Database.firstLine(e), "See \"tidemark status\"."));
       }
-      problems.addAll(refusals);
     }
     return new CutoffListing(entries, problems);
+  }
+
+  /** A session on the site's server, or on the head that answers. */
+  public static Session connect(Scope scope, Site site) throws SQLException {
+    List<SQLException> refusals = new ArrayList<>();
+    for (DatabaseUri uri : site.readerEndpoints()) {
+      try {
+        Session session = Database.replica(uri).open(scope, "reader").withNetworkTimeout(TIMEOUT);
+        session.call("SELECT tidemark.consistent_lsn()");
+        return session.withNetworkTimeout(Duration.ZERO);
+      } catch (SQLException e) {
+        refusals.add(e);
+      }
+    }
+    throw refusals.get(0);
   }
 
   /** For each site that can show the cut-off of this name, its entry. */
@@ -51,7 +60,6 @@ public record CutoffListing(List<Entry> entries, List<Problem> problems) {
   }
 
   private static List<Entry> on(Site site, Session server) throws SQLException {
-    server.call("SELECT tidemark.consistent_lsn()");
     return server.list(
         QUERY,
         row ->

@@ -1,9 +1,10 @@
 -- The cut-offs and pins of a copy; see Cutoff. Unless one is "lost", undo has every version that was current at its LSN.
 -- A pin does not expire. "changed" lists the relations that have had a schema change since.
+-- "schema" is a SchemaAtLsn, which the collector adds.
 CREATE TABLE tidemark_data.cutoff (
   name text, lsn int8, created_at timestamptz NOT NULL, expires_at timestamptz,
   ended int8 NOT NULL DEFAULT 9223372036854775807, lost text, bytes int8 NOT NULL DEFAULT 0,
-  changed int4[] NOT NULL DEFAULT '{}', PRIMARY KEY (name, lsn)) WITH (vacuum_truncate = off);
+  changed int4[] NOT NULL DEFAULT '{}', schema text, PRIMARY KEY (name, lsn)) WITH (vacuum_truncate = off);
 
 CREATE FUNCTION tidemark_data.keep_cutoff(cutoff_name text, at int8, created timestamptz, expires timestamptz) RETURNS void
   LANGUAGE plpgsql AS $$

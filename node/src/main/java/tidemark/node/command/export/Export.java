@@ -1,0 +1,186 @@
+package tidemark.node.command.export;
+
+import tidemark.node.base.config.Copy;
+import java.util.Set;
+import tidemark.node.base.postgres.Database;
+import java.io.IOException;
+import tidemark.node.command.promote.convert.DefinitionChoice;
+import tidemark.core.schema.Catalog;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Site;
+import java.sql.SQLException;
+import tidemark.node.base.task.Scope;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.TableSelection;
+import java.util.stream.Collectors;
+import tidemark.node.io.sequence.SequenceReading;
+import tidemark.node.command.promote.convert.PromotedTables;
+import java.util.ArrayList;
+import tidemark.node.io.replica.cutoff.CutoffListing;
+import tidemark.node.io.definitions.ReservedWords;
+import java.util.Optional;
+import tidemark.node.command.promote.sequence.SequencePlanner;
+import java.util.List;
+import java.util.HashSet;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+import java.io.OutputStream;
+import tidemark.node.io.definitions.Definitions;
+import java.util.Map;
+import tidemark.node.io.replica.cutoff.SchemaAtLsn;
+import tidemark.node.base.postgres.Session;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** One export of a site. Its constructor chooses the LSN, and fails before anything is written. */
+public final class Export {
+  private static final String PREAMBLE =
+      """
+      -- The source's state at LSN %s, exported by Tidemark. Restore it with psql, into an empty database.
+      SET client_encoding = 'UTF8'; SET standard_conforming_strings = on; SET search_path = pg_catalog, pg_temp;
+      SET statement_timeout = 0; SET check_function_bodies = off; SET client_min_messages = warning;
+      SET xmloption = content; SET array_nulls = on;
+      %s;
+      """;
+
+  /** A schema change can end the catalog of a pin before that has been read. */
+  private static final int ATTEMPTS = 5;
+
+  /**
+   * What to export.
+   *
+   * @param cutoff empty for the present state
+   * @param withPrivileges whether to include the owners, grants and policies
+   */
+  public record Request(Site site, Optional<String> cutoff, TableSelection selection, boolean withPrivileges) {}
+
+  /**
+   * What was written.
+   *
+   * @param leftOut the source's objects that it lacks
+   */
+  public record Report(String lsn, int tables, long rows, List<String> leftOut, List<String> notes) {}
+
+  private final Request request;
+  private final Session reader;
+
+  /** A copy of each shard. */
+  private final List<Session> shards = new ArrayList<>();
+
+  private Lsn lsn;
+  private SchemaAtLsn schema;
+
+  public Export(Scope scope, Request request) throws SQLException {
+    this.request = request;
+    reader = CutoffListing.connect(scope, request.site());
+    for (int attempt = 1; !chooseLsn(scope); attempt++) {
+      if (attempt == ATTEMPTS) {
+        throw new ProblemException(
+            "some shard has no copy that gives the source's definitions at " + lsn, "", "See \"tidemark status\".");
+      }
+    }
+    for (Table table : selected().tables()) {
+      if (schema.catalog().isClosed(table.id())) {
+        throw ExportedRows.cannotExport(table, "The table is closed at " + lsn + ".");
+      }
+    }
+  }
+
+  public Report writeTo(OutputStream out) throws IOException, SQLException {
+    Catalog catalog = selected();
+    String definitions = ReservedWords.of(List.of(reader)).quoteIn(schema.definitions());
+    PromotedTables tables = DefinitionChoice.exact(catalog, definitions).outline();
+    List<String> notes = new ArrayList<>(tables.emptied().stream().toList());
+    if (!schema.hasAllDdl()) {
+      notes.add("Constraints, views, functions and grants may lack the last DDL before " + lsn + ".");
+    }
+    Map<Integer, String> sequences = new SequencePlanner(tables, shards, SequenceReading.NONE, lsn).statements(notes::add);
+    sequences.keySet().retainAll(
+        tables.all(Definitions.Statement.class).stream().map(Definitions.Statement::creates).collect(Collectors.toSet()));
+    SchemaScript script = new SchemaScript(tables, sequences, request.withPrivileges());
+
+    String preamble = PREAMBLE.formatted(lsn, Database.TEXT_FORMAT_CLAUSES.replace(" SET ", "; SET "));
+    out.write((preamble + script.beforeRows()).getBytes(UTF_8));
+    long rows =
+        new ExportedRows(reader, !request.site().heads().isEmpty(), lsn, withoutGeneratedColumns(catalog, tables))
+            .writeTo(out, expectedRows(catalog));
+    out.write((script.afterRows() + "-- The export is complete.\n").getBytes(UTF_8));
+    out.flush();
+    return new Report(lsn.toString(), catalog.tables().size(), rows, script.leftOut(), notes);
+  }
+
+  /** Returns whether a copy of each shard has the schema of that LSN. */
+  private boolean chooseLsn(Scope scope) throws SQLException {
+    if (request.cutoff().isPresent()) {
+      reader.call("SELECT set_config('tidemark.as_of', ?, false)", request.cutoff().get());
+    }
+    lsn = reader.lsn(request.cutoff().isPresent() ? "SELECT tidemark.consistent_lsn()" : "SELECT tidemark.pin()");
+    shards.clear();
+    for (Copy copy : request.site().copies()) {
+      if (copy.shard().number() == shards.size()) {
+        try {
+          Session session = Database.replica(copy.uri()).open(scope, "export");
+          SchemaAtLsn.on(session, lsn)
+              .ifPresent(
+                  found -> {
+                    schema = found;
+                    shards.add(session);
+                  });
+        } catch (SQLException e) {
+          if (!Database.isUnavailable(e)) {
+            throw e;
+          }
+        }
+      }
+    }
+    return shards.size() == request.site().shards();
+  }
+
+  /** A pattern that matches a parent stands for the tables below it too. */
+  private Catalog selected() {
+    Catalog all = schema.catalog();
+    Set<Integer> unwanted = new HashSet<>();
+    List<ParentTable> parents = new ArrayList<>();
+    for (ParentTable parent : all.parents()) {
+      if (request.selection().selects(parent.schema() + "." + parent.name())) {
+        parents.add(parent);
+      } else {
+        unwanted.addAll(parent.members());
+      }
+    }
+    List<Table> tables =
+        all.tables().stream()
+            .filter(table -> !unwanted.contains(table.id()) && request.selection().selects(table.qualifiedName()))
+            .toList();
+    List<Integer> ids = tables.stream().map(Table::id).toList();
+    return all.with(tables, parents.stream().map(parent -> parent.withOnly(ids)).toList(), all.types());
+  }
+
+  /** The WAL may carry such a column, but {@code COPY} cannot fill it. */
+  private static Catalog withoutGeneratedColumns(Catalog catalog, PromotedTables tables) {
+    List<Table> reduced = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      Set<Integer> generated =
+          tables.relation(table.id()).orElseThrow().columns().stream()
+              .filter(column -> !column.generated().isEmpty())
+              .map(Definitions.Column::number)
+              .collect(Collectors.toSet());
+      List<Table.Column> columns = table.columns().stream().filter(each -> !generated.contains(each.number())).toList();
+      reduced.add(new Table(table.id(), table.schema(), table.name(), columns, List.of(), List.of(), List.of(), 0));
+    }
+    return catalog.with(reduced, catalog.parents(), catalog.types());
+  }
+
+  private long expectedRows(Catalog catalog) throws SQLException {
+    String[] storage = catalog.tables().stream().map(table -> new TableLayout(table).current()).toArray(String[]::new);
+    long rows = 0;
+    for (Session shard : shards) {
+      rows +=
+          shard.number(
+              "SELECT coalesce(sum(greatest(reltuples, 0)), 0)::int8"
+                  + " FROM unnest(?::text[]) name JOIN pg_class ON oid = to_regclass(name)",
+              (Object) storage);
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,145 @@
+package tidemark.node.command.export;
+
+import java.util.Set;
+import java.util.HashMap;
+import java.util.stream.Collectors;
+import tidemark.node.command.promote.convert.PromotedTables;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import tidemark.node.command.export.OrderedScript.Step;
+import tidemark.node.io.definitions.Definitions.Column;
+import tidemark.node.io.definitions.Definitions.Constraint;
+import tidemark.node.io.definitions.Definitions.Index;
+import tidemark.node.io.definitions.Definitions.Relation;
+import tidemark.node.io.definitions.Definitions.Stage;
+import tidemark.node.io.definitions.Definitions.Statement;
+
+/** The statements of an export that come before its rows, and those that come after them. */
+final class SchemaScript {
+  /** These name roles, which the database that gets the export may lack. */
+  private static final List<Stage> PRIVILEGES =
+      List.of(Stage.POLICY, Stage.OWNER, Stage.LATE_OWNER, Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER);
+
+  private final PromotedTables tables;
+  private final boolean withPrivileges;
+  private final List<Relation> parentsFirst;
+  private final List<Step> beforeRows = new ArrayList<>();
+  private final List<Step> afterRows = new ArrayList<>();
+  private final List<String> unsupported = new ArrayList<>();
+  private final OrderedScript ordered;
+
+  /** {@code sequences} has the statements that set each sequence, by its OID. */
+  SchemaScript(PromotedTables tables, Map<Integer, String> sequences, boolean withPrivileges) {
+    this.tables = tables;
+    this.withPrivileges = withPrivileges;
+    parentsFirst = tables.families().stream().flatMap(List::stream).toList();
+
+    add(beforeRows, List.of(Stage.FOUNDATION, Stage.FUNCTION));
+    // A domain that is used in an array can get no constraint.
+    addConstraints(beforeRows, each -> each.kind() == Constraint.Kind.DOMAIN && each.valid());
+    addTables();
+
+    addIndexes(index -> tables.relation(index.owner()).isPresent());
+    add(afterRows, List.of(Stage.IDENTITY, Stage.CODE, Stage.DEFAULT));
+    addIndexes(index -> tables.relation(index.owner()).isEmpty());
+    addConstraints(afterRows, each -> true);
+    new TreeMap<>(sequences).forEach((id, sql) -> afterRows.add(new Step(id, false, "a sequence's value", sql)));
+    add(afterRows, List.of(Stage.PROTECTION, Stage.RULE, Stage.TUNING, Stage.COMMENT));
+    add(afterRows, withPrivileges ? PRIVILEGES : List.of());
+    add(afterRows, List.of(Stage.OWNED_BY));
+    afterRows.add(new Step(0, false, "the search path", "RESET search_path"));
+    add(afterRows, List.of(Stage.REFRESH));
+    ordered =
+        new OrderedScript(
+            tables.names(), tables.leftOutTables(), Stream.concat(beforeRows.stream(), afterRows.stream()).toList());
+  }
+
+  String beforeRows() {
+    return ordered.text(beforeRows);
+  }
+
+  String afterRows() {
+    return ordered.text(afterRows);
+  }
+
+  /** What the source had and the export lacks. Call it last. */
+  List<String> leftOut() {
+    return Stream.of(tables.omissions().keySet(), unsupported, ordered.leftOut())
+        .flatMap(subjects -> subjects.stream())
+        .distinct()
+        .toList();
+  }
+
+  private void add(List<Step> steps, List<Stage> stages) {
+    List<Statement> all = tables.all(Statement.class);
+    for (Stage stage : stages) {
+      for (Statement each : all) {
+        if (each.stage() != stage || (!withPrivileges && isForPrivileges(each))) {
+          continue;
+        }
+        // One calls a function of the promotion's, and the other needs a superuser.
+        if (each.sql().startsWith("SELECT tidemark.") || each.sql().startsWith("UPDATE pg_")) {
+          unsupported.add(each.subject());
+        } else {
+          boolean creates = each.creates() != 0 && each.creates() == each.owner();
+          steps.add(new Step(each.owner(), creates, each.subject(), each.sql()));
+        }
+      }
+    }
+  }
+
+  private static boolean isForPrivileges(Statement statement) {
+    return statement.subject().startsWith("role ") || statement.sql().startsWith("CREATE POLICY ");
+  }
+
+  private void addTables() {
+    for (Relation table : parentsFirst) {
+      List<String> columns =
+          table.columns().stream()
+              .map(column -> column.declaration() + (isNeverNull(table, column) ? " NOT NULL" : ""))
+              .toList();
+      beforeRows.add(new Step(table.owner(), true, "table " + table.name(), table.create(columns)));
+      for (Relation parent : tables.parents(table)) {
+        beforeRows.add(new Step(table.owner(), false, "the parent of " + table.name(), table.join(parent)));
+      }
+    }
+  }
+
+  /** A child that allows nulls could not inherit from a parent that does not. */
+  private boolean isNeverNull(Relation table, Column column) {
+    return column.notNull()
+        && (table.isPartitioned()
+            || tables.withDescendants(table.owner()).stream()
+                .flatMap(member -> member.columns().stream())
+                .allMatch(each -> each.notNull() || !each.name().equals(column.name())));
+  }
+
+  private void addIndexes(Predicate<Index> wanted) {
+    List<Index> indexes = tables.all(Index.class).stream().filter(wanted).toList();
+    Set<String> names = indexes.stream().map(Index::qualifiedName).collect(Collectors.toSet());
+    for (Index index : indexes) {
+      String sql = index.constraint().isEmpty() ? index.create() : index.addConstraint(index.constraint());
+      afterRows.add(new Step(index.owner(), false, "index " + index.qualifiedName(), sql));
+    }
+    for (Index index : indexes) {
+      if (names.contains(index.parent())) {
+        afterRows.add(new Step(index.owner(), false, "index " + index.parent(), index.attach()));
+      }
+    }
+  }
+
+  /** Children come first: a parent's constraint then adopts theirs. */
+  private void addConstraints(List<Step> steps, Predicate<Constraint> wanted) {
+    Map<Integer, Integer> places = new HashMap<>();
+    parentsFirst.forEach(table -> places.put(table.owner(), places.size()));
+    tables.all(Constraint.class).stream()
+        .filter(wanted)
+        .sorted(Comparator.comparing(each -> -places.getOrDefault(each.owner(), 0)))
+        .forEach(each -> steps.add(new Step(each.owner(), false, each.subject(), each.add())));
+  }
+}

@@ -1,0 +1,57 @@
+package tidemark.node.io.replica.cutoff;
+
+import tidemark.node.io.definitions.StoredDefinitions;
+import java.sql.SQLException;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import java.util.List;
+import tidemark.node.Json;
+import tidemark.node.io.definitions.KnownDefinitions;
+import tidemark.core.schema.Catalog;
+import java.util.Optional;
+import tidemark.node.base.postgres.Session;
+import tidemark.core.log.Lsn;
+/**
+ * The source's catalog and definitions at one LSN. A copy keeps those of each cut-off, for exports.
+ *
+ * @param definitions the JSON of {@code definitions.sql}
+ * @param hasAllDdl see {@link KnownDefinitions}
+ */
+public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl) {
+  /** Empty if the copy does not have the LSN's. */
+  public static Optional<SchemaAtLsn> on(Session copy, Lsn lsn) throws SQLException {
+    Optional<SchemaAtLsn> stored =
+        copy.first(
+            "SELECT schema FROM tidemark_data.cutoff WHERE lsn = ? AND schema IS NOT NULL LIMIT 1",
+            row -> Json.read(row.getString(1), SchemaAtLsn.class),
+            lsn.bits());
+    return stored.isPresent() ? stored : derive(copy, lsn);
+  }
+
+  /** For the collector, before it passes the cut-offs up to this LSN. */
+  static void storeUpTo(Session copy, Lsn horizon) throws SQLException {
+    List<Lsn> due =
+        copy.list(
+            "SELECT DISTINCT lsn FROM tidemark_data.cutoff, tidemark_data.shard"
+                + " WHERE schema IS NULL AND expires_at IS NOT NULL AND lsn BETWEEN collected AND ? AND ended > ?",
+            row -> new Lsn(row.getLong(1)),
+            horizon.bits(),
+            horizon.bits());
+    for (Lsn lsn : due) {
+      Optional<SchemaAtLsn> schema = derive(copy, lsn);
+      if (schema.isPresent()) {
+        copy.call("UPDATE tidemark_data.cutoff SET schema = ? WHERE lsn = ?", Json.write(schema.get()), lsn.bits());
+      }
+    }
+  }
+
+  private static Optional<SchemaAtLsn> derive(Session copy, Lsn lsn) throws SQLException {
+    if (!copy.queryBoolean("SELECT tidemark.lsn() >= ?", lsn.bits())) {
+      return Optional.empty();
+    }
+    CatalogVersions.Entry entry = new CatalogVersions(copy).at(lsn);
+    return new StoredDefinitions(copy)
+        .at(lsn, entry.source().source().definers())
+        .filter(known -> lsn.covers(entry.since()))
+        .map((KnownDefinitions known) -> new SchemaAtLsn(entry.source(), known.body(), known.hasAllDdl()));
+  }
+}
