@@ -128,6 +128,8 @@ Start here.
 | [wal-catalogs](wal-catalogs.md) | Following the source's catalogs in the physical WAL, and keeping them for a restart |
 | [large-parts](large-parts.md) | Applying one channel's share of a large transaction on several connections |
 | [log-records](log-records.md) | Writing fewer WAL records on the replica for a large transaction |
+| [cutoffs](cutoffs.md) | Keeping the state at a named commit readable, and pins for long reports |
+| [export](export.md) | A dump that restores into an ordinary database |
 | [old-snapshots](old-snapshots.md) | Limiting the slowdown that a reader's long transaction causes |
 | [fan-out](fan-out.md) | Pushing aggregates down to the shards |
 | [many-machines](many-machines.md) | The bottlenecks on the way to ten times the bank's load |

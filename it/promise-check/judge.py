@@ -34,6 +34,7 @@ PROMISES = {
     50: "the status's LSN is true", 51: "the status names a lock's holder", 52: "wait returns only when readers see it", 53: "pause holds one LSN",
     54: "verify is right", 56: "a planned promotion loses nothing", 57: "--source-lost ends at a consistent LSN", 58: "a promotion resumes",
     59: "the promoted database is the source's like", 60: "other sites go on after a promotion",
+    80: "a cut-off shows its commit, and stays",
 }
 HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51)
 RESTARTS, LOST_DISKS = ("kill", "stop", "power", "old", "empty", "restore", "stranger"), ("old", "empty")
@@ -105,7 +106,8 @@ class Judge:
                      self.refusing_tables_are_named, self.only_troubled_tables_close, self.stalls_are_named, self.restarts_answer_soon,
                      self.one_fault_costs_little, self.pause_holds, self.everything_catches_up, self.processes_behave,
                      self.single_requests, self.verify_is_right, self.promotions_lose_nothing, self.other_sources_are_not_followed,
-                     self.cluster_serves_while_it_changes, self.selection_changes, self.users_objects_stay, self.plain_roles_will_do):
+                     self.cluster_serves_while_it_changes, self.selection_changes, self.users_objects_stay, self.plain_roles_will_do,
+                     self.cutoffs_stay):
             rule()
         for failure in self.record["harness_failure"]:
             self.check(HARNESS, False, "an exception", failure, failure["trace"][-400:])
@@ -115,6 +117,32 @@ class Judge:
         return self
 
     # Right answers.
+
+    def cutoffs_stay(self) -> None:
+        created, states = {cutoff["name"]: cutoff for cutoff in self.record["cutoff"]}, {}
+        for read in self.record["cutoff_read"]:
+            name, lsn, counts = read["name"], read["lsn"], read["counts"]
+            self.check(80, name not in created or created[name]["above"] < lsn <= created[name]["up_to"], "another commit", read, f"{name} is {lsn:X}")
+            self.check(80, states.setdefault(name, (lsn, counts)) == (lsn, counts), "two states of one cut-off", read, name)
+            self.has_just_its_commits([80], read)
+            for table, digest in read["digests"]:
+                expected = self.source.digest(table, counts)
+                self.check(80, bool(expected) and digest == expected[:len(digest)], "wrong rows", read, f"{table} at {name} is {digest}, on the source {expected}")
+        for error in self.record["cutoff_error"]:
+            # A copy that is rebuilt loses its cut-offs. That may follow any fault that loses a disk, or lasts long.
+            since = created.get(error["name"], {"end": 0})["end"]
+            if not any(line["fault"] in LOST_DISKS + ("lose_slot", "full") or line["end"] - line["start"] > 50
+                       for line in self.struck(None, FAULTS, since, error["end"])):
+                self.check(80, not error["message"].startswith("cut-off "), "a cut-off is gone", error, error["message"])
+
+    def has_just_its_commits(self, promises: list[int], read: dict, if_lost: tuple[int, ...] = ()) -> None:
+        """A commit lies between the source's LSN just before it and the one just after it."""
+        lsn = read["lsn"]
+        for writer, n in enumerate(read["counts"]):
+            if n and self.source.writes.get((writer, n), {"lsn": math.inf})["lsn"] >= lsn:
+                self.check(promises, False, "shows a transaction above its LSN", read, f"writer {writer}, transaction {n}, at {lsn:X}")
+            if self.source.commits.get((writer, n + 1), {"lsn": math.inf})["lsn"] <= lsn:
+                self.check([*if_lost, *promises], False, "lacks a transaction at or below its LSN", read, f"writer {writer}, transaction {n + 1}, at {lsn:X}")
 
     def reads_equal_the_source(self):
         states, source, sensitive = {}, self.source, 0
@@ -129,12 +157,7 @@ class Judge:
             also = list(set(also)) + ([57 if read.get("label") == "lost" else 56] if end > self.sites[read["site"]].promoted_at and "label" in read else [])
             if not self.check([1, 2] + also, len(counts) == WRITERS, "wrong rows", read, f"bank.tellers is {counts} at {lsn:X}"):
                 continue
-            # A commit lies between the source's LSN just before it and the one just after it.
-            for writer, n in enumerate(counts):
-                if n and source.writes.get((writer, n), {"lsn": math.inf})["lsn"] >= lsn:
-                    self.check([2] + also, False, "shows a transaction above its LSN", read, f"writer {writer}, transaction {n}, at {lsn:X}")
-                if source.commits.get((writer, n + 1), {"lsn": math.inf})["lsn"] <= lsn:
-                    self.check([1, 2] + also, False, "lacks a transaction at or below its LSN", read, f"writer {writer}, transaction {n + 1}, at {lsn:X}")
+            self.has_just_its_commits([2] + also, read, if_lost=(1,))
             if states.setdefault(lsn, counts) != counts or read.get("changed"):
                 self.check([2] + also, False, "two states at one LSN or in one snapshot", read, f"at {lsn:X}")
             for table, digest in read["digests"]:

@@ -3,7 +3,7 @@ import contextlib
 import time
 from pathlib import Path
 
-from common import Connection, SqlError
+from common import Connection, SqlError, parse_lsn
 from layout import PASSWORD
 
 FIRED = "the trigger of a user has fired for Tidemark"
@@ -33,6 +33,14 @@ class Users:
         return self.serving()
 
     # On the replica.
+
+    def close_books(self) -> None:
+        """Creates a cut-off, which Reader.cutoffs then reads for the rest of the pass."""
+        name = f"closed at {time.time():.3f}"
+        with contextlib.closing(Connection(self.layout.uri("source"), 60)) as source:
+            before = source.query(f"select pg_current_wal_insert_lsn(), tidemark_cutoff.create('{name}')")[0][0]
+            after = source.value("select pg_current_wal_insert_lsn()")
+        self.notes.add("cutoff", name=name, above=parse_lsn(before), up_to=parse_lsn(after))
 
     def misuse(self):
         """Writes to a table, and reads without the right."""

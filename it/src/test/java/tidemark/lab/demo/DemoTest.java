@@ -26,6 +26,7 @@ class DemoTest {
       assertThat(demo.process().log())
           .contains("psql postgresql://", "in a browser: http://127.0.0.1:", "books balance")
           .contains("locks account", "Waiting for ", "The lock is released")
+          .contains("The books are closed", "never changed")
           .doesNotContain("\033");
     }
   }

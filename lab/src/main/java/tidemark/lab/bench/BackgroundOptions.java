@@ -22,6 +22,15 @@ final class BackgroundOptions {
   List<Integer> readers = List.of();
 
   @Option(
+      names = "--reports",
+      paramLabel = "N",
+      description = "With PostgreSQL: connections that scan all accounts over and over in one snapshot, on each peer too.")
+  int reports;
+
+  @Option(names = "--pin", description = "On Tidemark, those pin their LSN instead of holding a snapshot.")
+  boolean pin;
+
+  @Option(
       names = "--hold",
       paramLabel = "N",
       description = "Seconds for which those snapshots are held (default: 600).")
@@ -42,7 +51,11 @@ final class BackgroundOptions {
   boolean isWellFormed() {
     return (readers.isEmpty() || readers.size() == 3)
         && readers.stream().allMatch(count -> count >= 0)
-        && stall.orElse(0) >= 0;
+        && stall.orElse(0) >= 0 && reports >= 0;
+  }
+
+  HeavyReports.Plan reports() {
+    return new HeavyReports.Plan(reports, Duration.ofSeconds(hold), pin);
   }
 
   Optional<BackgroundActivity.Plan> plan() {
@@ -53,7 +66,7 @@ final class BackgroundOptions {
     return Optional.of(
         new BackgroundActivity.Plan(
             new ReaderPool.Size(
-                counts.get(0), counts.get(1), counts.get(2), Duration.ofSeconds(hold)),
+                counts.get(0), counts.get(1), counts.get(2), Duration.ofSeconds(hold), pin),
             Duration.ofSeconds(stall.orElse(day ? 10 : 0))));
   }
 }

@@ -58,7 +58,8 @@ public final class BenchCommand implements Callable<Integer> {
     Map<String, Result> results = new LinkedHashMap<>();
     results.put("tidemark", options.source == Source.POSTGRES ? fromBank() : fromGenerator());
     for (Peer peer : options.peersToRun()) {
-      results.put(name(peer), peer == Peer.PHYSICAL ? physicalStandby() : subscriptions(peer));
+      boolean isStandby = peer == Peer.PHYSICAL || peer == Peer.NOFEEDBACK;
+      results.put(name(peer), isStandby ? physicalStandby(peer) : subscriptions(peer));
     }
     return results;
   }
@@ -134,12 +135,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Result physicalStandby() {
+  private Result physicalStandby(Peer peer) {
     try (BenchServers servers = new BenchServers(options.version())) {
       DrivenSource bank = openBank(servers);
-      PhysicalStandby standby = PhysicalStandby.start(servers.bankServer(), bank.database());
+      PhysicalStandby standby = PhysicalStandby.start(servers.bankServer(), bank.database(), peer == Peer.PHYSICAL);
       servers.adoptReplica(standby.server(), bank.database().name());
-      return peer(Peer.PHYSICAL, servers, bank, standby);
+      return peer(peer, servers, bank, standby);
     }
   }
 

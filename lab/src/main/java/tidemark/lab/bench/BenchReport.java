@@ -102,6 +102,7 @@ record BenchReport(
       List<LagReport.Second> timeline,
       LargeBatch batch,
       Double followingAgainSeconds,
+ HeavyReports.Report reports,
       @JsonUnwrapped BackgroundActivity.Report company) {}
 
   /**

@@ -98,6 +98,12 @@ final class BenchTable {
           result -> result.lag().followingAgainSeconds(),
           s -> s);
     }
+    if (results.stream().allMatch(result -> result.lag().reports() != null)) {
+      row("reports' scans", "%,d", result -> result.lag().reports().scans());
+      row("mean scan, ms", "%,.0f", result -> result.lag().reports().scanMeanMs());
+      row("reports cancelled", "%,d", result -> result.lag().reports().cancelled());
+      row("source's bloat, MB", "%,d", result -> result.lag().reports().sourceGrowthMb());
+    }
     costs(result -> result.lag().roles());
     results.stream()
         .flatMap(result -> Stream.ofNullable(result.lag().company()))

@@ -22,6 +22,7 @@ record Phases(
     long backlog,
     long beforeBacklog,
     Optional<BackgroundActivity.Plan> company,
+ HeavyReports.Plan reports,
     boolean batch,
     Optional<Duration> killCapture,
     Duration catchUp) {

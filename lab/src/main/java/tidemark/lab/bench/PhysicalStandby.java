@@ -11,7 +11,7 @@ import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
 /**
- * An asynchronous hot standby. It has a slot and sends feedback, so that replay neither waits for
+ * An asynchronous hot standby. It has a slot. If it sends feedback, replay neither waits for
  * readers nor cancels them; for that, the source keeps old rows while the standby is behind.
  */
 final class PhysicalStandby implements Replicator {
@@ -35,7 +35,7 @@ final class PhysicalStandby implements Replicator {
   }
 
   /** Restarts the primary, to copy its folder. */
-  static PhysicalStandby start(Postgres primary, Database source) {
+  static PhysicalStandby start(Postgres primary, Database source, boolean sendsFeedback) {
     source.execute(
         "CREATE SCHEMA tidemark",
         LSN_FUNCTION,
@@ -46,7 +46,7 @@ final class PhysicalStandby implements Replicator {
             Map.of(
                 "primary_conninfo", source.uri(),
                 "primary_slot_name", "physical",
-                "hot_standby_feedback", "on",
+                "hot_standby_feedback", sendsFeedback ? "on" : "off",
                 "wal_receiver_status_interval", "1s"));
     primary.restart();
     return new PhysicalStandby(source, server);

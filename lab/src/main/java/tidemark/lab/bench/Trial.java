@@ -132,6 +132,7 @@ final class Trial {
     PhaseMeter meter = new PhaseMeter(this::usageByRole);
     try (LagProbe probe = checker.probeLag(source);
         LagPhaseEvents events = new LagPhaseEvents(phases, servers.bank(), replicator, checker);
+        HeavyReports reports = startReports(phases.reports());
         BackgroundActivity background =
             phases.company().isPresent()
                 ? new BackgroundActivity(phases, servers, checker, this::usageByRole)
@@ -143,6 +144,7 @@ final class Trial {
       double seconds = meter.seconds();
       Map<String, Cost> costs = meter.costs();
       BackgroundActivity.Report observed = background == null ? null : background.finish();
+      HeavyReports.Report reported = reports == null ? null : reports.finish();
       Double followingAgain =
           events
               .awaitFollowingAgainSeconds(Collections.min(List.of(catchUp, AFTER_A_KILL)))
@@ -169,8 +171,17 @@ final class Trial {
           lag.timeline(),
           events.awaitBatch(probe, patience).orElse(null),
           followingAgain,
+ reported,
           observed);
     }
+  }
+
+  /** Null if none are wanted. Only Tidemark has pins. */
+  private HeavyReports startReports(HeavyReports.Plan wanted) {
+    boolean pins = wanted.pins() && replicator instanceof TidemarkCluster;
+    return wanted.connections() == 0
+        ? null
+        : new HeavyReports(new HeavyReports.Plan(wanted.connections(), wanted.hold(), pins), servers.bank().database(), servers.replica());
   }
 
   private void warmUp(Phases phases) {

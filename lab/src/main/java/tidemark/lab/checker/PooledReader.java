@@ -47,6 +47,14 @@ final class PooledReader implements AutoCloseable {
     }
   }
 
+  /** Returns the LSN that all its transactions see from now on. */
+  Lsn pin() throws SQLException {
+    execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    try (Statement statement = connection.createStatement()) {
+      return Lsn.parse(rows(statement.executeQuery("SELECT tidemark.pin()")).get(0));
+    }
+  }
+
   /**
    * Returns the views' answer. Whichever query runs second finds warm pages, so the order is
    * random.

@@ -32,7 +32,7 @@ public final class ReaderPool implements AutoCloseable {
   private static final int QUESTIONS_OF_A_REPORT = 100;
 
   /** How many connections there are of each sort, and how long the snapshots are held. */
-  public record Size(int lookUps, int analysts, int snapshots, Duration hold) {}
+  public record Size(int lookUps, int analysts, int snapshots, Duration hold, boolean pins) {}
 
   /** The server, and how a query on its views is put to plain tables. */
   public record Target(String uri, UnaryOperator<String> onPlainTables) {}
@@ -57,7 +57,7 @@ public final class ReaderPool implements AutoCloseable {
     this.findings = findings;
     spawn(size.lookUps(), pooledReader -> keepAsking(pooledReader, LOOK_UPS, LOOK_UP_GAP));
     spawn(size.analysts(), pooledReader -> keepAsking(pooledReader, ANALYSES, ANALYSIS_GAP));
-    spawn(size.snapshots(), pooledReader -> report(pooledReader, size.hold()));
+    spawn(size.snapshots(), pooledReader -> report(pooledReader, size));
   }
 
   /** Stops, and returns the times by kind once every answer has been verified. */
@@ -93,10 +93,10 @@ public final class ReaderPool implements AutoCloseable {
     }
   }
 
-  private void report(PooledReader pooledReader, Duration hold)
+  private void report(PooledReader pooledReader, Size size)
       throws SQLException, InterruptedException {
-    long end = System.nanoTime() + hold.toNanos();
-    Lsn lsn = pooledReader.begin();
+    long end = System.nanoTime() + size.hold().toNanos();
+    Lsn lsn = size.pins() ? pooledReader.pin() : pooledReader.begin();
     List<Asked> all = new ArrayList<>(List.of(ask(Kind.SUM, lsn)));
     while (all.size() < QUESTIONS_OF_A_REPORT) {
       all.add(ask(Kind.LOOK_UP, lsn));
@@ -104,6 +104,9 @@ public final class ReaderPool implements AutoCloseable {
     int turn = 0;
     do {
       put(pooledReader, "snapshot_", all.get(turn++ % all.size()));
+      if (size.pins()) {
+        pooledReader.commit();
+      }
     } while (isOnAt(System.nanoTime() + LOOK_UP_GAP.toNanos()) && System.nanoTime() - end < 0);
     pooledReader.commit();
   }

@@ -1,5 +1,9 @@
 package tidemark.lab.demo;
 
+import java.sql.SQLException;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.sql.Connection;
 import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.lab.bank.LedgerTotals;
@@ -19,24 +23,26 @@ final class BalanceChecker {
 
   /** Empty if the read failed. Whether a failure was allowed is for the checker to say. */
   Optional<Audit> audit() {
-    return site.heads().stream().flatMap(head -> audit(head.database()).stream()).findFirst();
+    return auditAsOf("");
   }
 
-  private Optional<Audit> audit(Database replica) {
-    String[] answer;
-    try {
-      answer =
-          replica
-              .value("SELECT tidemark.consistent_lsn(), (" + LedgerTotals.QUERY + ")")
-              .split("\\|");
-    } catch (ProblemException refused) {
+  /** The same at a cut-off. */
+  Optional<Audit> auditAsOf(String cutoff) {
+    return site.heads().stream().flatMap(head -> audit(head.database(), cutoff).stream()).findFirst();
+  }
+
+  private Optional<Audit> audit(Database replica, String cutoff) {
+    try (Connection connection = replica.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET tidemark.as_of = '" + cutoff + "'");
+      ResultSet answer = statement.executeQuery("SELECT tidemark.consistent_lsn(), (" + LedgerTotals.QUERY + ")");
+      answer.next();
+      Audit audit = new Audit(answer.getString(1), LedgerTotals.parse(answer.getString(2)));
+      imbalances += audit.books().balance() ? 0 : 1;
+      return Optional.of(audit);
+    } catch (SQLException refused) {
       return Optional.empty();
     }
-    LedgerTotals totals = LedgerTotals.parse(answer[1]);
-    if (!totals.balance()) {
-      imbalances++;
-    }
-    return Optional.of(new Audit(answer[0], totals));
   }
 
   long imbalances() {

@@ -119,6 +119,7 @@ final class Demo {
       Bank bank, LocalCluster cluster, Checker checker, Site replica, Duration length) {
     Config config = cluster.config();
     BalanceChecker balanceChecker = new BalanceChecker(replica);
+ ClosedBooks closedBooks = new ClosedBooks(bank.database(), balanceChecker);
     screen.say(
         "Running %,.0f transfers a second over %d channels for %d s, after %d s to warm up.",
         load.rate(), CHANNELS, length.toSeconds(), WARM_UP.toSeconds());
@@ -135,6 +136,7 @@ final class Demo {
         if (stall) {
           obstruction.at(second, shown, screen);
         }
+        closedBooks.at(second, screen);
         Optional<Status> status = status(config);
         shown |=
             obstruction.isInPlace()
@@ -152,7 +154,8 @@ final class Demo {
       obstruction.close();
       Lsn end = bank.stopLoad();
       LagReport lag = probe.finish(TIMEOUT);
-      return conclude(bank, lag, checker.finish(end, TIMEOUT), balanceChecker.imbalances());
+      CheckReport checks = checker.finish(end, TIMEOUT);
+ return conclude(bank, lag, checks, closedBooks.conclude(screen) + balanceChecker.imbalances());
     }
   }
 
@@ -165,9 +168,9 @@ final class Demo {
     }
   }
 
-  private Outcome conclude(Bank bank, LagReport lag, CheckReport checks, long imbalances) {
+  private Outcome conclude(Bank bank, LagReport lag, CheckReport checks, long wrongAudits) {
     long transfers = bank.counts().committed();
-    long violations = checks.violations() + imbalances;
+    long violations = checks.violations() + wrongAudits;
     screen.say("%n%,d transfers, %,d row changes.", transfers, bank.counts().rows());
     screen.say(
         "Lag from commit to an outside read: p50 %.0f ms, p99 %.0f ms, worst %.0f ms; %.1f s above 1 s.",

@@ -1,0 +1,50 @@
+# Cut-offs and pins
+
+## The problem
+
+A bank wants the books as of the commit that closed the day. `pause` overshot that by 2.4 to 2.8 s in a trial, and stopped the recovery site too.
+A report in `REPEATABLE READ` keeps every version of every row: in a prototype undo reached 251 MB in 170 s and the lag's p99 705 and 1,744 ms, against 12 MB and 120 ms with a pinned LSN.
+
+**The roofline.** A state needs the versions that were current in it: one for each row that has changed since. Apply already writes those to undo, so it need do nothing more.
+A scan at a cut-off reads the current rows and the kept ones, so at most twice the table, and a look-up makes the same two probes as any other.
+
+## How the name reaches the copies
+
+| Option | Against |
+|---|---|
+| The command writes an LSN to each copy | The collector may have passed it, a copy that is down misses it, and no transaction can name its own commit |
+| In the catalog, which heads already follow | Each cut-off would copy and store the catalog of all tables on the commit's way |
+| **A barrier that only inserts a row** | All channels meet once |
+
+The barrier is added at the commit, wherever the function was called, since no rows after a barrier are written early. It is committed before its LSN is published, so no collector can miss it.
+
+The source keeps no list of names, since a table there would join every `FOR ALL TABLES` publication. So a name that is used again moves. "The first one stays" would differ between a copy that has
+lost the first and one that has not.
+
+Installations on the source are named for their attempt, so the application's function is in a schema of its own, which finds them by their event triggers.
+
+## Where the versions stay
+
+| Option | For | Against |
+|---|---|---|
+| A third child table | Current readers and the collector never pass over them | Every reader locks and plans it. A plan from before it was created misses the rows that move there, and dropping it empties old snapshots. Each row is written again |
+| **In undo** | Nothing changes for writes, schema changes, rebuilds from a peer or dumps | The collector and scans of the present read them |
+
+Only the second was built. `UndoSchedule` keeps the collector's cost in proportion: a table is collected when it has gained a quarter of what it keeps, or has waited a pass for each 10,000 kept rows.
+
+Rows that were written early keep their tags for good, and a tag without a range counts as old. So a range stays while a cut-off lies below its commit, and loses its keys and its unneeded versions.
+Forgetting it is the planted bug `CUTOFFS_KEEP_NO_TAGS`.
+
+## Readers
+
+All of a view's conditions take the LSN from one function, so the setting is read there. A cached plan had the consistent LSN as a constant lower bound, and no `SET` invalidates a plan.
+So the bound is the oldest cut-off, and while one exists the plan also gets the exact bounds at run time.
+
+**Heads.** A shard refuses an LSN below its floor, and the head can send it nothing but built-in expressions. A further column on every shard's view would have lowered the widest table by one, and broken
+heads during an upgrade. So the head keeps sending its consistent LSN to that guard, and asks each shard for the cut-off in the same remote snapshot, once in a statement.
+
+**Pins** are shared advisory locks: a read-only session can take one, and it ends with the session. A single server's collector reads them itself, and stays back for one pass when it sees a new one.
+The gate reads a head's every 2 s, well within the shards' retention of 10 s.
+
+**Policies that read tables.** At a cut-off such a policy finds yesterday's list of staff. The first design refused that in the table's own guard. But a statement can call `set_config` as it runs, and so have
+the guard and the rows at the present and the list in the past. So the check is where a cut-off is looked up, and goes by the views that the transaction has locked.
