@@ -35,8 +35,8 @@ class ExportTest {
       replication.catchUp();
       source.execute("SELECT tidemark_cutoff.create('eod')");
       Map<String, String> then = contents(source, source);
-      source.execute("DELETE FROM counter", "CREATE TABLE later AS SELECT 1 AS id", "CREATE VIEW of_later AS TABLE later");
-      replication.awaitOpen();
+      source.execute("DELETE FROM counter", "CREATE TABLE later (id int)", "CREATE VIEW of_later AS TABLE later");
+      replication.catchUp();
 
       finish(cluster.command("export", "--as-of=never", "--file=" + file), 1);
       assertThat(file).doesNotExist();

@@ -28,7 +28,7 @@ import tidemark.core.schema.Table;
 import java.io.OutputStream;
 import tidemark.node.io.definitions.Definitions;
 import java.util.Map;
-import tidemark.node.io.replica.cutoff.SchemaAtLsn;
+import tidemark.node.io.replica.collect.SchemaAtLsn;
 import tidemark.node.base.postgres.Session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 

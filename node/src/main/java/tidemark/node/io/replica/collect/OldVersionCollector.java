@@ -1,7 +1,6 @@
 package tidemark.node.io.replica.collect;
 
 import tidemark.node.io.replica.tag.KeptVersions;
-import tidemark.node.io.replica.cutoff.CutoffKeeper;
 import tidemark.node.base.config.Config;
 import tidemark.core.cutoff.CutoffPolicy;
 import com.google.common.collect.SetMultimap;

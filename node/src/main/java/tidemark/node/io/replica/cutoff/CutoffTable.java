@@ -55,7 +55,7 @@ public record CutoffTable(Session session) {
                 row.getBoolean(4), row.getBoolean(5), row.getBoolean(6), row.getLong(7)));
   }
 
-  void record(CutoffPolicy.Decision decision) throws SQLException {
+  public void record(CutoffPolicy.Decision decision) throws SQLException {
     for (Lsn pin : decision.newPins()) {
       // With this lock, a rival collector either has passed the LSN already, or will see the row.
       session.call(
@@ -71,7 +71,7 @@ public record CutoffTable(Session session) {
     }
   }
 
-  void setBytes(Cutoff cutoff, long bytes) throws SQLException {
+  public void setBytes(Cutoff cutoff, long bytes) throws SQLException {
     set(cutoff, "bytes", bytes);
   }
 

@@ -1,4 +1,4 @@
-package tidemark.node.io.replica.cutoff;
+package tidemark.node.io.replica.collect;
 
 import tidemark.node.io.definitions.StoredDefinitions;
 import java.sql.SQLException;

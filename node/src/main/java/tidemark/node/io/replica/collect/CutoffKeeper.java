@@ -1,5 +1,6 @@
-package tidemark.node.io.replica.cutoff;
+package tidemark.node.io.replica.collect;
 
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
