@@ -60,6 +60,7 @@ class StoredJsonTest {
       Map.ofEntries(
           Map.entry("copy: definitions.snapshot", "core.ddl.TransactionSnapshot"),
           Map.entry("copy: definitions.body", "node.io.definitions.Definitions$Body"),
+          Map.entry("copy: cutoff.schema", "node.io.replica.collect.SchemaAtLsn"),
           Map.entry("copy: sequences.body", "node.io.sequence.SequenceWatch$Values"),
           Map.entry("copy: a missed stretch", "core.apply.MissedStretch"),
           Map.entry("copy: a former view's comment", "node.io.replica.view.FormerViews$Origin"),

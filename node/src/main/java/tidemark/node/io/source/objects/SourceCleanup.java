@@ -27,6 +27,9 @@ public final class SourceCleanup {
   private final List<Found> others;
   private final List<String> delegations;
 
+  /** What all installations of the database share, if none is to stay. */
+  private final List<String> shared;
+
   private SourceCleanup(
       Session session, Optional<String> closedDatabase, Predicate<Found> chosen, boolean keepGrants)
       throws SQLException {
@@ -37,6 +40,9 @@ public final class SourceCleanup {
     others = all.stream().filter(chosen.negate()).toList();
     delegations =
         closed || keepGrants || !others.isEmpty() ? List.of() : DelegatedInstall.usable(session);
+    shared = closed || ours.isEmpty() || !others.isEmpty() ? List.of() : session.texts(
+        "SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = to_regnamespace('tidemark_cutoff')"
+        + " UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = 'tidemark_cutoff'");
   }
 
   /**
@@ -86,6 +92,7 @@ public final class SourceCleanup {
   public List<String> objects() {
     List<String> objects = new ArrayList<>();
     ours.forEach(found -> objects.addAll(found.objects()));
+    objects.addAll(shared);
     delegations.forEach(
         schema -> objects.add("schema " + schema + ", with the functions of \"tidemark grants\""));
     return objects;
