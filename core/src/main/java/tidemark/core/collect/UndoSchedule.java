@@ -1,11 +1,10 @@
 package tidemark.core.collect;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -57,7 +56,9 @@ public final class UndoSchedule {
     byId.keySet().forEach(id -> waiting.putIfAbsent(id, pass));
 
     Set<Integer> chosen = new HashSet<>();
-    candidates.stream().filter(undo -> undo.added() >= undo.worthCollecting()).forEach(undo -> chosen.add(undo.table()));
+    candidates.stream()
+        .filter(undo -> undo.added() >= undo.worthCollecting())
+        .forEach(undo -> chosen.add(undo.table()));
     // After a stall, a table is large without having grown.
     candidates.stream()
         .filter(undo -> undo.added() < undo.worthCollecting())
@@ -68,7 +69,8 @@ public final class UndoSchedule {
     waiting.keySet().removeAll(chosen);
     waiting.keySet().stream()
         .filter(id -> pass - waiting.get(id) >= byId.get(id).kept() / KEPT_FOR_EACH_PASS)
-        .limit(Math.max(LEAST_BY_AGE, tables / LONGEST_WAIT + 1)).forEach(chosen::add);
+        .limit(Math.max(LEAST_BY_AGE, tables / LONGEST_WAIT + 1))
+        .forEach(chosen::add);
     waiting.keySet().removeAll(chosen);
     return chosen;
   }

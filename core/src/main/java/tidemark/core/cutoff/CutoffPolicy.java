@@ -11,7 +11,8 @@ import java.util.TreeSet;
 import tidemark.core.log.Lsn;
 
 /**
- * Decides, before each pass of a copy's collector, which cut-offs and pins the copy goes on keeping.
+ * Decides, before each pass of a copy's collector, which cut-offs and pins the copy goes on
+ * keeping.
  *
  * @param capBytes how much all of them together may keep
  */
@@ -28,7 +29,8 @@ public record CutoffPolicy(long capBytes) {
    *
    * @param forgotten those that no reader can ask for any more
    */
-  public record Decision(List<Lsn> newPins, List<Cutoff> forgotten, Map<Cutoff, Cutoff.Loss> lost) {}
+  public record Decision(
+      List<Lsn> newPins, List<Cutoff> forgotten, Map<Cutoff, Cutoff.Loss> lost) {}
 
   /**
    * Decides for one pass.

@@ -9,7 +9,12 @@ public record KeptLsns(List<Lsn> lsns) {
 
   public static KeptLsns of(List<Cutoff> cutoffs) {
     return new KeptLsns(
-        cutoffs.stream().filter(each -> !each.isLost()).map(Cutoff::lsn).distinct().sorted().toList());
+        cutoffs.stream()
+            .filter(each -> !each.isLost())
+            .map(Cutoff::lsn)
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   public boolean isEmpty() {

@@ -14,7 +14,8 @@ import tidemark.core.collect.UndoSchedule.Undo;
 
 class SchedulesTest {
   private static List<Undo> quiet(int tables) {
-    return new ArrayList<>(IntStream.range(0, tables).mapToObj(id -> new Undo(id, 5, 5, 0)).toList());
+    return new ArrayList<>(
+        IntStream.range(0, tables).mapToObj(id -> new Undo(id, 5, 5, 0)).toList());
   }
 
   @Test

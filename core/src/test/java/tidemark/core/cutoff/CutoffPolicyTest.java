@@ -32,7 +32,8 @@ class CutoffPolicyTest {
 
   @Test
   void theirNumberHasACapToo() {
-    List<Cutoff> stored = IntStream.rangeClosed(1, CutoffPolicy.MOST + 1).mapToObj(i -> named(i, 0)).toList();
+    List<Cutoff> stored =
+        IntStream.rangeClosed(1, CutoffPolicy.MOST + 1).mapToObj(i -> named(i, 0)).toList();
 
     assertThat(new CutoffPolicy(100).decide(stored, Optional.empty(), HORIZON).lost())
         .containsExactly(entry(named(1, 0), Cutoff.Loss.OVER_CAP));
@@ -44,7 +45,8 @@ class CutoffPolicyTest {
     CutoffPolicy policy = new CutoffPolicy(100);
 
     assertThat(policy.decide(stored, Optional.empty(), HORIZON).forgotten()).isEmpty();
-    CutoffPolicy.Decision decision = policy.decide(stored, Optional.of(Set.of(new Lsn(2), new Lsn(3))), HORIZON);
+    CutoffPolicy.Decision decision =
+        policy.decide(stored, Optional.of(Set.of(new Lsn(2), new Lsn(3))), HORIZON);
     assertThat(decision.forgotten()).containsExactly(pin(1, 0));
     assertThat(decision.newPins()).containsExactly(new Lsn(3));
   }

@@ -1,6 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.cutoff.KeptLsns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.StoredTags;
 import tidemark.core.controller.QueueCursors;
+import tidemark.core.cutoff.KeptLsns;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
@@ -100,7 +100,15 @@ final class CopyServer extends Server {
     int quorum = sabotage == Sabotage.BARRIER_NOT_AWAITED ? 1 : channels.size();
     rows = new Rows(world, disk);
     cutoffs = new CutoffTable(disk);
-    stage = new StageTables(world, disk, rows, cluster.workload().schema(), (cutoff, commit) -> cutoffs.apply(cutoff, commit, floor()), quorum, sabotage);
+    stage =
+        new StageTables(
+            world,
+            disk,
+            rows,
+            cluster.workload().schema(),
+            (cutoff, commit) -> cutoffs.apply(cutoff, commit, floor()),
+            quorum,
+            sabotage);
     progress = disk.createTable();
     lsns = disk.createTable();
     numbers = disk.createTable();

@@ -38,7 +38,9 @@ final class CutoffTable {
   KeptLsns admit(Lsn horizon, boolean haveExpired) {
     List<Cutoff> stored =
         all().stream()
-            .map(it -> new Cutoff(it.name(), it.lsn(), it.ended(), false, haveExpired, it.isLost(), 0))
+            .map(
+                it ->
+                    new Cutoff(it.name(), it.lsn(), it.ended(), false, haveExpired, it.isLost(), 0))
             .toList();
     CutoffPolicy.Decision decision = new CutoffPolicy(0).decide(stored, Optional.empty(), horizon);
     decision.forgotten().forEach(each -> disk.remove(rows, each.name() + " " + each.lsn()));

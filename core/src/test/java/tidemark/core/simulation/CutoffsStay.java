@@ -27,10 +27,14 @@ final class CutoffsStay implements Promise {
       }
     }
     Map<String, Lsn> truth = cluster.workload().cutoffs().at(consistent);
-    truth.entrySet().removeIf(it -> !named.containsKey(it.getKey()) && copy.copiedAt().covers(it.getValue()));
+    truth
+        .entrySet()
+        .removeIf(it -> !named.containsKey(it.getKey()) && copy.copiedAt().covers(it.getValue()));
     Violation.unless(
         named.equals(truth),
         CutoffsStay.class,
-        () -> "at %s, %s has the cut-offs %s, but the source had %s".formatted(consistent, copy, named, truth));
+        () ->
+            "at %s, %s has the cut-offs %s, but the source had %s"
+                .formatted(consistent, copy, named, truth));
   }
 }

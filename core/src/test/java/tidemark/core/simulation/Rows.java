@@ -1,6 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.cutoff.KeptLsns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidemark.core.apply.TableWrites;
+import tidemark.core.cutoff.KeptLsns;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 

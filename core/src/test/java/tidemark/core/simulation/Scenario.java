@@ -85,7 +85,11 @@ record Scenario(
     }
 
     boolean isCluster() {
-      return this == CLUSTER || this == CLUSTER_CUTOFFS || restores() || this == REBUILDS || this == SPARES;
+      return this == CLUSTER
+          || this == CLUSTER_CUTOFFS
+          || restores()
+          || this == REBUILDS
+          || this == SPARES;
     }
   }
 
@@ -159,7 +163,8 @@ record Scenario(
   private static Duration drawGiveUp(World world, Kind kind) {
     return switch (kind) {
       case PIPELINE, SAVEPOINTS, SPARES, CUTOFFS -> NEVER;
-      case CLUSTER, CLUSTER_CUTOFFS -> world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
+      case CLUSTER, CLUSTER_CUTOFFS ->
+          world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
       case RESTORES, REQUESTS, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
   }

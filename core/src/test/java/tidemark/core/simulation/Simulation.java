@@ -41,7 +41,8 @@ final class Simulation {
     promises =
         List.of(
             new Forward(),
-            new Whole(), new CutoffsStay(),
+            new Whole(),
+            new CutoffsStay(),
             new Waits(),
             new InStep(),
             new DurableOnce(),

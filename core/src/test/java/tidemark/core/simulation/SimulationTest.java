@@ -35,8 +35,8 @@ class SimulationTest {
       case REBUILDS -> 150;
       case SPARES -> 100;
       case REQUESTS -> 200;
- case CUTOFFS -> 500;
- case CLUSTER_CUTOFFS -> 100;
+      case CUTOFFS -> 500;
+      case CLUSTER_CUTOFFS -> 100;
     };
   }
 

@@ -26,7 +26,9 @@ final class SourceCutoffs {
   }
 
   void commit(int xid, Lsn lsn) {
-    open.stream().filter(each -> each.xid() == xid).forEach(each -> committed.add(new Committed(lsn, each.change())));
+    open.stream()
+        .filter(each -> each.xid() == xid)
+        .forEach(each -> committed.add(new Committed(lsn, each.change())));
     open.removeIf(each -> each.xid() == xid);
   }
 
@@ -34,7 +36,11 @@ final class SourceCutoffs {
     Map<String, Lsn> named = new TreeMap<>();
     committed.stream()
         .filter(each -> lsn.covers(each.lsn()))
-        .forEach(each -> named.compute(each.change().name(), (name, old) -> each.change().drops() ? null : each.lsn()));
+        .forEach(
+            each ->
+                named.compute(
+                    each.change().name(),
+                    (name, old) -> each.change().drops() ? null : each.lsn()));
     return named;
   }
 }

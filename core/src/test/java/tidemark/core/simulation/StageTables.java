@@ -1,12 +1,12 @@
 package tidemark.core.simulation;
 
-import java.util.function.BiConsumer;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.apply.AwaitedRow;
@@ -67,8 +67,14 @@ final class StageTables implements StagedChanges {
   private long dropsHandoversUntil;
 
   StageTables(
-      World world, Disk disk, Rows rows, SourceSchema schema, BiConsumer<SchemaChange.Cutoff, Lsn> cutoffs, int quorum, Sabotage sabotage) {
- this.cutoffs = cutoffs;
+      World world,
+      Disk disk,
+      Rows rows,
+      SourceSchema schema,
+      BiConsumer<SchemaChange.Cutoff, Lsn> cutoffs,
+      int quorum,
+      Sabotage sabotage) {
+    this.cutoffs = cutoffs;
     this.quorum = quorum;
     this.world = world;
     this.disk = disk;

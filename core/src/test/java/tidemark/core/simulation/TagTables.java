@@ -1,6 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.cutoff.KeptLsns;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import tidemark.core.apply.Revocation;
 import tidemark.core.apply.StoredTags;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.apply.TagRange;
+import tidemark.core.cutoff.KeptLsns;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -288,7 +288,8 @@ final class TagTables implements StoredTags {
 
   /** {@code TagCollector}. The versions that ended at or below the floor have been removed. */
   void collect(Lsn floor, KeptLsns kept) {
-    for (Range range : find(each -> floor.covers(each.commit()) && kept.below(each.commit()).isEmpty())) {
+    for (Range range :
+        find(each -> floor.covers(each.commit()) && kept.below(each.commit()).isEmpty())) {
       slicesOf(range).forEach(slice -> disk.remove(slices, slice.tag()));
       disk.remove(ranges, range.first());
     }

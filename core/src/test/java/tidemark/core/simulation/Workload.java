@@ -156,7 +156,9 @@ final class Workload {
         && world.percent(30)) {
       send(session, new SchemaChange.NamesChanged(List.of(ObjectKind.values()), session.xid()));
     } else if (scenario.kind().hasCutoffs() && world.percent(6)) {
-      SchemaChange.Cutoff cutoff = new SchemaChange.Cutoff(world.oneOf(List.of("day", "month")), micros, world.oneOf(0, 1, 1));
+      SchemaChange.Cutoff cutoff =
+          new SchemaChange.Cutoff(
+              world.oneOf(List.of("day", "month")), micros, world.oneOf(0, 1, 1));
       send(session, cutoff);
       cutoffs.add(session, cutoff);
     } else if (world.percent(truncatePercent)) {

@@ -127,7 +127,8 @@ class FreshStartTest {
 
         replication.assertSame();
         assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
-            .containsExactlyInAnyOrder(source.value(SLOTS), source.value(SLOTS) + "_notes", "tidemark_cutoff");
+            .containsExactlyInAnyOrder(
+                source.value(SLOTS), source.value(SLOTS) + "_notes", "tidemark_cutoff");
         assertThat(source.rows(SLOTS)).hasSize(1);
       }
     }

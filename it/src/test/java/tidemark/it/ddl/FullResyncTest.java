@@ -195,7 +195,8 @@ class FullResyncTest {
     replication.assertSame();
     assertThat(Replication.refusal(replica, "TABLE dropped")).isEqualTo("42P01");
     assertThat(source.rows("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark'"))
-        .containsExactlyInAnyOrder(source.value(SLOTS), source.value(SLOTS) + "_notes", "tidemark_cutoff");
+        .containsExactlyInAnyOrder(
+            source.value(SLOTS), source.value(SLOTS) + "_notes", "tidemark_cutoff");
     assertThat(source.rows(SLOTS)).hasSize(1);
 
     assertThat(

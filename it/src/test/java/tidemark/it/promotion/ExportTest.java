@@ -35,7 +35,10 @@ class ExportTest {
       replication.catchUp();
       source.execute("SELECT tidemark_cutoff.create('eod')");
       Map<String, String> then = contents(source, source);
-      source.execute("DELETE FROM counter", "CREATE TABLE later (id int)", "CREATE VIEW of_later AS TABLE later");
+      source.execute(
+          "DELETE FROM counter",
+          "CREATE TABLE later (id int)",
+          "CREATE VIEW of_later AS TABLE later");
       replication.catchUp();
 
       finish(cluster.command("export", "--as-of=never", "--file=" + file), 1);
@@ -55,7 +58,12 @@ class ExportTest {
 
   private static Database restore(Scratch scratch, Path file, Database empty) {
     List<String> command =
-        List.of(Tools.require("psql").toString(), "-Xq", "-vON_ERROR_STOP=1", "--file=" + file, empty.uri());
+        List.of(
+            Tools.require("psql").toString(),
+            "-Xq",
+            "-vON_ERROR_STOP=1",
+            "--file=" + file,
+            empty.uri());
     finish(ChildProcess.start(scratch, empty.name(), command), 0);
     return empty;
   }

@@ -50,7 +50,8 @@ class CutoffsTest {
         Replication replication = running.replication();
         replication.catchUp();
         String monday = closeWithABatch(running, "monday");
-        source.execute("UPDATE accounts SET balance = 0 WHERE id < 9; DELETE FROM log WHERE id = 2");
+        source.execute(
+            "UPDATE accounts SET balance = 0 WHERE id < 9; DELETE FROM log WHERE id = 2");
         finish(replication.cluster().command("cutoff", "create", "tuesday"), 0);
         String tuesday = source.value(BOOKS);
         closeWithABatch(running, "undone");
@@ -68,21 +69,35 @@ class CutoffsTest {
         try (Connection reader = replication.replica().connect()) {
           assertThat(answer(reader, "PREPARE books AS " + BOOKS)).isEmpty();
           assertThat(answer(reader, "EXECUTE books")).isEqualTo(source.value(BOOKS));
-          assertThat(answer(reader, "SET tidemark.as_of = monday; EXECUTE books")).isEqualTo(monday);
+          assertThat(answer(reader, "SET tidemark.as_of = monday; EXECUTE books"))
+              .isEqualTo(monday);
           assertThat(answer(reader, "SET tidemark.as_of = tuesday; " + BOOKS)).isEqualTo(tuesday);
+          assertThat(
+                  answer(
+                      reader,
+                      "SELECT name FROM tidemark.cutoffs WHERE lsn = tidemark.consistent_lsn()"))
+              .isEqualTo("tuesday");
           assertThat(answer(reader, "TABLE altered")).isEqualTo("55000");
           assertThat(answer(reader, "SET tidemark.as_of = undone; " + BOOKS)).isEqualTo("42704");
         }
         replication.awaitRows(
-            replication.replica(), "SELECT name, state, bytes > 8e6 FROM tidemark.cutoffs", "monday|kept|f", "tuesday|kept|t");
-        assertThat(json(finish(replication.cluster().command("cutoff", "list", "--json"), 0)).findValuesAsText("name"))
+            replication.replica(),
+            "SELECT name, state, bytes > 8e6 FROM tidemark.cutoffs",
+            "monday|kept|f",
+            "tuesday|kept|t");
+        assertThat(
+                json(finish(replication.cluster().command("cutoff", "list", "--json"), 0))
+                    .findValuesAsText("name"))
             .containsExactly("monday", "tuesday");
 
         finish(replication.cluster().command("cutoff", "drop", "monday"), 0);
         source.execute("SELECT tidemark_cutoff.create('tuesday', '1 s')");
-        replication.awaitRows(replication.replica(), "SELECT name, state FROM tidemark.cutoffs", "tuesday|expired");
+        replication.awaitRows(
+            replication.replica(), "SELECT name, state FROM tidemark.cutoffs", "tuesday|expired");
         awaitUndo(running, 0);
-        running.copies().forEach(copy -> replication.awaitRows(copy, "TABLE tidemark_data.tag_range"));
+        running
+            .copies()
+            .forEach(copy -> replication.awaitRows(copy, "TABLE tidemark_data.tag_range"));
       }
     }
   }
@@ -93,14 +108,18 @@ class CutoffsTest {
   void aPinLastsWithItsSessionAndTheCapEndsWhatKeepsTooMuch(Pairing pairing) throws SQLException {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(SCHEMA);
-    try (Pairing.Running running = pairing.start(source, cluster -> cluster.set("apply.cutoff-cap", "1MB"))) {
+    try (Pairing.Running running =
+        pairing.start(source, cluster -> cluster.set("apply.cutoff-cap", "1MB"))) {
       Replication replication = running.replication();
       replication.catchUp();
       try (Connection reader = replication.replica().connect()) {
         String pinned = source.value(BOOKS);
         assertThat(answer(reader, "SET default_transaction_read_only = on")).isEmpty();
         String pin = answer(reader, "SELECT tidemark.pin()");
-        running.copies().forEach(copy -> replication.awaitRows(copy, "SELECT name FROM tidemark_data.cutoff", pin));
+        running
+            .copies()
+            .forEach(
+                copy -> replication.awaitRows(copy, "SELECT name FROM tidemark_data.cutoff", pin));
         for (int round = 0; round < 5; round++) {
           source.execute("UPDATE accounts SET balance = balance + 1 WHERE id <= 10");
         }
@@ -111,7 +130,8 @@ class CutoffsTest {
       awaitUndo(running, 0);
 
       source.execute("SELECT tidemark_cutoff.create('large')", "UPDATE accounts SET balance = 0");
-      replication.awaitRows(replication.replica(), "SELECT name, state FROM tidemark.cutoffs", "large|over cap");
+      replication.awaitRows(
+          replication.replica(), "SELECT name, state FROM tidemark.cutoffs", "large|over cap");
       try (Connection reader = replication.replica().connect()) {
         assertThat(answer(reader, "SET tidemark.as_of = large; " + BOOKS)).isEqualTo("55000");
       }
@@ -149,8 +169,10 @@ class CutoffsTest {
       replication.catchUp();
 
       try (Connection reader = replication.replica().connect()) {
-        assertThat(answer(reader, "SET tidemark.as_of = eod; SELECT sum(id) FROM by_call")).isEqualTo("10");
-        assertThat(answer(reader, "SET ROLE cutoff_clerk; SELECT sum(id) FROM direct")).isEqualTo("3");
+        assertThat(answer(reader, "SET tidemark.as_of = eod; SELECT sum(id) FROM by_call"))
+            .isEqualTo("10");
+        assertThat(answer(reader, "SET ROLE cutoff_clerk; SELECT sum(id) FROM direct"))
+            .isEqualTo("3");
         for (String table : List.of("by_query", "by_call", "revoked")) {
           assertThat(answer(reader, "TABLE " + table)).as(table).isEqualTo("42501");
         }
@@ -164,7 +186,8 @@ class CutoffsTest {
     try (OpenTransaction batch =
         OpenTransaction.on(
             source,
-            "BEGIN; SELECT tidemark_cutoff.create('%s'); UPDATE accounts SET balance = balance + 7".formatted(name))) {
+            "BEGIN; SELECT tidemark_cutoff.create('%s'); UPDATE accounts SET balance = balance + 7"
+                .formatted(name))) {
       running.copies().forEach(copy -> awaitWrittenEarly(copy, "accounts"));
       batch.execute("COMMIT");
     }
@@ -176,7 +199,9 @@ class CutoffsTest {
         () ->
             assertThat(
                     running.copies().stream()
-                        .map(copy -> copy.value("SELECT count(*) FROM " + undoTable(copy, "accounts")))
+                        .map(
+                            copy ->
+                                copy.value("SELECT count(*) FROM " + undoTable(copy, "accounts")))
                         .mapToInt(Integer::parseInt)
                         .sum())
                 .as(running.replication().cluster()::logTails)

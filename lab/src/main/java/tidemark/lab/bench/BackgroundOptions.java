@@ -24,10 +24,13 @@ final class BackgroundOptions {
   @Option(
       names = "--reports",
       paramLabel = "N",
-      description = "With PostgreSQL: connections that scan all accounts over and over in one snapshot, on each peer too.")
+      description =
+          "With PostgreSQL: connections that scan all accounts over and over in one snapshot, on each peer too.")
   int reports;
 
-  @Option(names = "--pin", description = "On Tidemark, those pin their LSN instead of holding a snapshot.")
+  @Option(
+      names = "--pin",
+      description = "On Tidemark, those pin their LSN instead of holding a snapshot.")
   boolean pin;
 
   @Option(
@@ -51,7 +54,8 @@ final class BackgroundOptions {
   boolean isWellFormed() {
     return (readers.isEmpty() || readers.size() == 3)
         && readers.stream().allMatch(count -> count >= 0)
-        && stall.orElse(0) >= 0 && reports >= 0;
+        && stall.orElse(0) >= 0
+        && reports >= 0;
   }
 
   HeavyReports.Plan reports() {

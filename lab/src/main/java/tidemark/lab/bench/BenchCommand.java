@@ -138,7 +138,8 @@ public final class BenchCommand implements Callable<Integer> {
   private Result physicalStandby(Peer peer) {
     try (BenchServers servers = new BenchServers(options.version())) {
       DrivenSource bank = openBank(servers);
-      PhysicalStandby standby = PhysicalStandby.start(servers.bankServer(), bank.database(), peer == Peer.PHYSICAL);
+      PhysicalStandby standby =
+          PhysicalStandby.start(servers.bankServer(), bank.database(), peer == Peer.PHYSICAL);
       servers.adoptReplica(standby.server(), bank.database().name());
       return peer(peer, servers, bank, standby);
     }

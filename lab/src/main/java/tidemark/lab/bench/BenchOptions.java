@@ -182,7 +182,8 @@ final class BenchOptions {
       paramLabel = "PEER",
       description =
           "What to run after Tidemark: native (one subscription; default with postgres), filtered"
-              + " (four, with row filters), physical (a standby), nofeedback (one without" + " hot_standby_feedback), or none.")
+              + " (four, with row filters), physical (a standby), nofeedback (one without"
+              + " hot_standby_feedback), or none.")
   Set<Peer> peers = EnumSet.noneOf(Peer.class);
 
   @Option(
@@ -242,8 +243,10 @@ final class BenchOptions {
     require(
         !phases.contains(Phase.COPY) || peersToRun().stream().allMatch(Peer.NATIVE::equals),
         "the copy phase has no peer but native");
-    require(background.isWellFormed(), "--readers takes three counts, and --stall and --reports one");
- require(background.reports == 0 || source == Source.POSTGRES, "--reports needs --source postgres");
+    require(
+        background.isWellFormed(), "--readers takes three counts, and --stall and --reports one");
+    require(
+        background.reports == 0 || source == Source.POSTGRES, "--reports needs --source postgres");
     require(
         background.plan().isEmpty() || (source == Source.GENERATOR && layout().servers() == 1),
         "--readers, --stall and --day need the generator, and a replica of one server");
@@ -375,7 +378,7 @@ final class BenchOptions {
         backlog,
         beforeBacklog,
         background.plan(),
- background.reports(),
+        background.reports(),
         batch > 0 && source == Source.POSTGRES,
         killCapture.map(Duration::ofSeconds),
         Duration.ofSeconds(catchUp));

@@ -102,7 +102,7 @@ record BenchReport(
       List<LagReport.Second> timeline,
       LargeBatch batch,
       Double followingAgainSeconds,
- HeavyReports.Report reports,
+      HeavyReports.Report reports,
       @JsonUnwrapped BackgroundActivity.Report company) {}
 
   /**

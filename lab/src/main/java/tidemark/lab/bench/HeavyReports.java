@@ -1,6 +1,5 @@
 package tidemark.lab.bench;
 
-import tidemark.core.ProblemException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import tidemark.core.ProblemException;
 import tidemark.lab.rig.Database;
 
 /**
@@ -67,7 +67,10 @@ final class HeavyReports implements AutoCloseable {
         cancelled += each.get();
       }
       return new Report(
-          scanNanos.getCount(), Math.rint(scanNanos.getAverage() / 1e6), cancelled, (sourceBytes() - sourceBytesBefore) >> 20);
+          scanNanos.getCount(),
+          Math.rint(scanNanos.getAverage() / 1e6),
+          cancelled,
+          (sourceBytes() - sourceBytesBefore) >> 20);
     } catch (InterruptedException | ExecutionException e) {
       throw new ProblemException("a report has failed", e.toString(), "");
     }
@@ -99,12 +102,14 @@ final class HeavyReports implements AutoCloseable {
   private void report(Statement statement) throws SQLException {
     long end = System.nanoTime() + plan.hold().toNanos();
     statement.execute("SET max_parallel_workers_per_gather = 0");
-    statement.execute(plan.pins() ? "SELECT tidemark.pin()" : "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    statement.execute(
+        plan.pins() ? "SELECT tidemark.pin()" : "BEGIN ISOLATION LEVEL REPEATABLE READ");
     String first = scan(statement);
     while (!isOver && System.nanoTime() - end < 0) {
       String again = scan(statement);
       if (!again.equals(first)) {
-        throw new ProblemException("a report got two answers", first + ", and then " + again + ".", "");
+        throw new ProblemException(
+            "a report got two answers", first + ", and then " + again + ".", "");
       }
     }
   }

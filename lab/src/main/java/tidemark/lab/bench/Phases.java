@@ -22,7 +22,7 @@ record Phases(
     long backlog,
     long beforeBacklog,
     Optional<BackgroundActivity.Plan> company,
- HeavyReports.Plan reports,
+    HeavyReports.Plan reports,
     boolean batch,
     Optional<Duration> killCapture,
     Duration catchUp) {

@@ -44,10 +44,14 @@ final class PhysicalStandby implements Replicator {
     Postgres server =
         primary.startStandby(
             Map.of(
-                "primary_conninfo", source.uri(),
-                "primary_slot_name", "physical",
-                "hot_standby_feedback", sendsFeedback ? "on" : "off",
-                "wal_receiver_status_interval", "1s"));
+                "primary_conninfo",
+                source.uri(),
+                "primary_slot_name",
+                "physical",
+                "hot_standby_feedback",
+                sendsFeedback ? "on" : "off",
+                "wal_receiver_status_interval",
+                "1s"));
     primary.restart();
     return new PhysicalStandby(source, server);
   }

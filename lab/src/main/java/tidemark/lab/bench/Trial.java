@@ -171,7 +171,7 @@ final class Trial {
           lag.timeline(),
           events.awaitBatch(probe, patience).orElse(null),
           followingAgain,
- reported,
+          reported,
           observed);
     }
   }
@@ -181,7 +181,10 @@ final class Trial {
     boolean pins = wanted.pins() && replicator instanceof TidemarkCluster;
     return wanted.connections() == 0
         ? null
-        : new HeavyReports(new HeavyReports.Plan(wanted.connections(), wanted.hold(), pins), servers.bank().database(), servers.replica());
+        : new HeavyReports(
+            new HeavyReports.Plan(wanted.connections(), wanted.hold(), pins),
+            servers.bank().database(),
+            servers.replica());
   }
 
   private void warmUp(Phases phases) {

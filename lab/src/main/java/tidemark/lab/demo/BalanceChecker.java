@@ -1,11 +1,10 @@
 package tidemark.lab.demo;
 
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.sql.Statement;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Optional;
-import tidemark.core.ProblemException;
 import tidemark.lab.bank.LedgerTotals;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Site;
@@ -28,14 +27,17 @@ final class BalanceChecker {
 
   /** The same at a cut-off. */
   Optional<Audit> auditAsOf(String cutoff) {
-    return site.heads().stream().flatMap(head -> audit(head.database(), cutoff).stream()).findFirst();
+    return site.heads().stream()
+        .flatMap(head -> audit(head.database(), cutoff).stream())
+        .findFirst();
   }
 
   private Optional<Audit> audit(Database replica, String cutoff) {
     try (Connection connection = replica.connect();
         Statement statement = connection.createStatement()) {
       statement.execute("SET tidemark.as_of = '" + cutoff + "'");
-      ResultSet answer = statement.executeQuery("SELECT tidemark.consistent_lsn(), (" + LedgerTotals.QUERY + ")");
+      ResultSet answer =
+          statement.executeQuery("SELECT tidemark.consistent_lsn(), (" + LedgerTotals.QUERY + ")");
       answer.next();
       Audit audit = new Audit(answer.getString(1), LedgerTotals.parse(answer.getString(2)));
       imbalances += audit.books().balance() ? 0 : 1;

@@ -23,7 +23,8 @@ final class ClosedBooks {
   void at(int second, DemoScreen screen) {
     if (second == CLOSING_SECOND) {
       source.execute("SELECT tidemark_cutoff.create('" + NAME + "')");
-      screen.say("The books are closed. To read them as they were: SET tidemark.as_of = '%s'", NAME);
+      screen.say(
+          "The books are closed. To read them as they were: SET tidemark.as_of = '%s'", NAME);
     } else if (second > CLOSING_SECOND) {
       read();
     }

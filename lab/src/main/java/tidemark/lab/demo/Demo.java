@@ -119,7 +119,7 @@ final class Demo {
       Bank bank, LocalCluster cluster, Checker checker, Site replica, Duration length) {
     Config config = cluster.config();
     BalanceChecker balanceChecker = new BalanceChecker(replica);
- ClosedBooks closedBooks = new ClosedBooks(bank.database(), balanceChecker);
+    ClosedBooks closedBooks = new ClosedBooks(bank.database(), balanceChecker);
     screen.say(
         "Running %,.0f transfers a second over %d channels for %d s, after %d s to warm up.",
         load.rate(), CHANNELS, length.toSeconds(), WARM_UP.toSeconds());
@@ -155,7 +155,8 @@ final class Demo {
       Lsn end = bank.stopLoad();
       LagReport lag = probe.finish(TIMEOUT);
       CheckReport checks = checker.finish(end, TIMEOUT);
- return conclude(bank, lag, checks, closedBooks.conclude(screen) + balanceChecker.imbalances());
+      return conclude(
+          bank, lag, checks, closedBooks.conclude(screen) + balanceChecker.imbalances());
     }
   }
 

@@ -72,7 +72,8 @@ public record Config(
       Duration giveUp,
       Duration retention,
       Duration evictAfter,
-      Duration compactWithin, long cutoffCapBytes) {}
+      Duration compactWithin,
+      long cutoffCapBytes) {}
 
   public List<Copy> copies() {
     return sites.stream().flatMap(site -> site.copies().stream()).toList();

@@ -247,7 +247,9 @@ public final class ConfigFile {
             section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
             section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)),
             section.get("compact-within", ConfigFile::duration).orElse(Duration.ofSeconds(20)),
- section.get("cutoff-cap", value -> Quantity.bytes(TomlSection.text(value))).orElse(16L << 30));
+            section
+                .get("cutoff-cap", value -> Quantity.bytes(TomlSection.text(value)))
+                .orElse(16L << 30));
     return apply;
   }
 

@@ -15,7 +15,19 @@ public final class Quantity {
   private static final Map<String, Long> BYTES =
       Map.of("B", 1L, "kB", 1L << 10, "MB", 1L << 20, "GB", 1L << 30, "TB", 1L << 40);
   private static final Map<String, Long> MICROS =
-      Map.of("us", 1L, "ms", 1_000L, "s", 1_000_000L, "min", 60_000_000L, "h", 3_600_000_000L, "d", 86_400_000_000L);
+      Map.of(
+          "us",
+          1L,
+          "ms",
+          1_000L,
+          "s",
+          1_000_000L,
+          "min",
+          60_000_000L,
+          "h",
+          3_600_000_000L,
+          "d",
+          86_400_000_000L);
 
   private Quantity() {}
 

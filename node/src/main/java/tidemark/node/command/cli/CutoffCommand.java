@@ -1,8 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.core.ProblemException;
-import tidemark.node.Json;
-import tidemark.node.bootstrap.setup.Setup;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +9,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
@@ -21,6 +20,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.cutoff.CutoffListing;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -78,7 +78,9 @@ final class CutoffCommand {
     }
   }
 
-  @Command(name = "create", description = "Name a new commit of the source, and wait until every site can show it.")
+  @Command(
+      name = "create",
+      description = "Name a new commit of the source, and wait until every site can show it.")
   int create(
       @Mixin Change change,
       @Option(
@@ -91,7 +93,9 @@ final class CutoffCommand {
     Config config = change.config();
     if (!CutoffListing.of(config.sites()).readable(change.name).isEmpty()) {
       throw new ProblemException(
-          "cut-off \"%s\" already exists".formatted(change.name), "", "Choose another name, or drop it first.");
+          "cut-off \"%s\" already exists".formatted(change.name),
+          "",
+          "Choose another name, or drop it first.");
     }
     change.commit(config, Optional.of(keep));
 
@@ -106,7 +110,8 @@ final class CutoffCommand {
   int drop(@Mixin Change change) throws Exception {
     Config config = change.config();
     CutoffListing listing = CutoffListing.of(config.sites());
-    if (listing.problems().isEmpty() && listing.entries().stream().noneMatch(each -> each.name().equals(change.name))) {
+    if (listing.problems().isEmpty()
+        && listing.entries().stream().noneMatch(each -> each.name().equals(change.name))) {
       throw new ProblemException(
           "cut-off \"%s\" does not exist".formatted(change.name),
           "No site has it, or none has reached it yet.",
@@ -125,13 +130,21 @@ final class CutoffCommand {
     if (replicator.json) {
       System.out.println(Json.write(new Listed(listing.entries(), cap)));
     } else if (!listing.entries().isEmpty()) {
-      TextTable table = new TextTable("name", "site", "LSN", "created", "expires", "state", ">disk");
+      TextTable table =
+          new TextTable("name", "site", "LSN", "created", "expires", "state", ">disk");
       for (CutoffListing.Entry each : listing.entries()) {
-        table.add(each.name(), config.sites().size() > 1 ? each.site() : "", each.lsn(), each.createdAt(),
-            each.expiresAt(), each.state(), Quantity.showBytes(each.bytes()));
+        table.add(
+            each.name(),
+            config.sites().size() > 1 ? each.site() : "",
+            each.lsn(),
+            each.createdAt(),
+            each.expiresAt(),
+            each.state(),
+            Quantity.showBytes(each.bytes()));
       }
       table.lines().forEach(System.out::println);
-      System.out.println("Each copy keeps up to " + Quantity.showBytes(cap) + " (apply.cutoff-cap).");
+      System.out.println(
+          "Each copy keeps up to " + Quantity.showBytes(cap) + " (apply.cutoff-cap).");
     } else if (listing.problems().isEmpty()) {
       System.out.println("There are no cut-offs.");
     }
@@ -146,7 +159,8 @@ final class CutoffCommand {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("only a PostgreSQL source has cut-offs", "", "");
     }
-    String schema = ResyncCommand.onAnyCopy(config, copy -> Setup.on(new Installation(copy))).slot().name();
+    String schema =
+        ResyncCommand.onAnyCopy(config, copy -> Setup.on(new Installation(copy))).slot().name();
     try (Scope scope = new Scope()) {
       Session source = Database.source(uri).open(scope, "cutoff");
       SourceObjects.guarded(source, schema)
@@ -158,7 +172,9 @@ final class CutoffCommand {
     } catch (SQLException e) {
       if (INVALID_PARAMETER.equals(e.getSQLState())) {
         throw new ConfigException(
-            Database.firstLine(e).replaceFirst("^[A-Z]+: ", ""), "", "See \"tidemark cutoff create --help\".");
+            Database.firstLine(e).replaceFirst("^[A-Z]+: ", ""),
+            "",
+            "See \"tidemark cutoff create --help\".");
       }
       throw new ProblemException(List.of(Database.source(uri).cannotUse(e)));
     }

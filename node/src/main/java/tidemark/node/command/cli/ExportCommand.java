@@ -1,32 +1,32 @@
 package tidemark.node.command.cli;
 
-import java.io.IOException;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.config.Site;
-import java.sql.SQLException;
-import tidemark.node.base.task.Scope;
-import tidemark.core.ProblemException;
-import tidemark.node.command.export.Export;
-import tidemark.node.base.config.Config;
-import tidemark.node.Json;
-import tidemark.node.base.config.TableSelection;
-import tidemark.node.status.StatusText;
-import java.util.ArrayList;
-import tidemark.node.role.SameReplicatorCheck;
-import tidemark.node.base.config.ConfigException;
-import java.nio.file.Files;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.List;
-import java.io.OutputStream;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidemark.core.ProblemException;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.command.export.Export;
+import tidemark.node.role.SameReplicatorCheck;
+import tidemark.node.status.StatusText;
 
 @Command(
     name = "export",
@@ -47,25 +47,37 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--as-of", paramLabel = "NAME", description = "A cut-off (default: the present).")
   private Optional<String> cutoff = Optional.empty();
 
-  @Option(names = {"-f", "--file"}, paramLabel = "FILE", description = "Where to write it (default: standard output).")
+  @Option(
+      names = {"-f", "--file"},
+      paramLabel = "FILE",
+      description = "Where to write it (default: standard output).")
   private Optional<Path> file = Optional.empty();
 
-  @Option(names = "--site", paramLabel = "NAME", description = "The site to read (default: the first).")
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "The site to read (default: the first).")
   private Optional<String> site = Optional.empty();
 
-  @Option(names = "--exclude", paramLabel = "PATTERN", description = "Not these tables, such as 'public.tmp_*'. May be repeated.")
+  @Option(
+      names = "--exclude",
+      paramLabel = "PATTERN",
+      description = "Not these tables, such as 'public.tmp_*'. May be repeated.")
   private List<String> exclude = new ArrayList<>();
 
   // Makes the restored database admit whom the source did. It is off since the script then fails on
   // a server that lacks the source's roles. Use it for a copy that those roles will work on. See
   // journal/export.md.
-  @Option(names = "--privileges", description = "Include owners, grants and policies. The roles must exist.")
+  @Option(
+      names = "--privileges",
+      description = "Include owners, grants and policies. The roles must exist.")
   private boolean privileges;
 
   @Override
   public Integer call() throws Exception {
     if (replicator.json && file.isEmpty()) {
-      throw new ConfigException("--json needs --file", "The script goes to standard output otherwise.", "");
+      throw new ConfigException(
+          "--json needs --file", "The script goes to standard output otherwise.", "");
     } else if (cutoff.filter(String::isEmpty).isPresent()) {
       throw new ConfigException("--as-of is empty", "", "See \"tidemark cutoff list\".");
     }
@@ -73,14 +85,24 @@ final class ExportCommand implements Callable<Integer> {
     Site chosen = site.map(config::site).orElse(config.sites().get(0));
     SameReplicatorCheck.ofReplica(config.withSites(List.of(chosen)));
     try (Scope scope = new Scope()) {
-      Export export = new Export(scope, new Export.Request(chosen, cutoff, new TableSelection(List.of(), exclude), privileges));
-      print(file.isPresent() ? write(export, file.get().toAbsolutePath()) : export.writeTo(buffered(new FileOutputStream(FileDescriptor.out))));
+      Export export =
+          new Export(
+              scope,
+              new Export.Request(
+                  chosen, cutoff, new TableSelection(List.of(), exclude), privileges));
+      print(
+          file.isPresent()
+              ? write(export, file.get().toAbsolutePath())
+              : export.writeTo(buffered(new FileOutputStream(FileDescriptor.out))));
       return 0;
     } catch (SQLException e) {
       throw new ProblemException(
-          "cannot export", Database.firstLine(e), "See \"tidemark cutoff list\" and \"tidemark status\".");
+          "cannot export",
+          Database.firstLine(e),
+          "See \"tidemark cutoff list\" and \"tidemark status\".");
     } catch (IOException e) {
-      throw new ProblemException("cannot write the export", e.toString(), "Check --file, and the free space there.");
+      throw new ProblemException(
+          "cannot write the export", e.toString(), "Check --file, and the free space there.");
     }
   }
 
@@ -111,8 +133,12 @@ final class ExportCommand implements Callable<Integer> {
       System.out.println(Json.write(report));
       return;
     }
-    report.leftOut().forEach(subject -> System.err.println("Left out: " + StatusText.printable(subject)));
+    report
+        .leftOut()
+        .forEach(subject -> System.err.println("Left out: " + StatusText.printable(subject)));
     report.notes().forEach(note -> System.err.println(StatusText.printable(note)));
-    System.err.printf("Exported %,d rows of %,d tables, as of %s.%n", report.rows(), report.tables(), report.lsn());
+    System.err.printf(
+        "Exported %,d rows of %,d tables, as of %s.%n",
+        report.rows(), report.tables(), report.lsn());
   }
 }

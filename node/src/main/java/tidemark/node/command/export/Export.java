@@ -1,36 +1,37 @@
 package tidemark.node.command.export;
 
-import tidemark.node.base.config.Copy;
-import java.util.Set;
-import tidemark.node.base.postgres.Database;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import tidemark.node.command.promote.convert.DefinitionChoice;
-import tidemark.core.schema.Catalog;
-import tidemark.core.log.Lsn;
-import tidemark.node.base.config.Site;
+import java.io.OutputStream;
 import java.sql.SQLException;
-import tidemark.node.base.task.Scope;
-import tidemark.core.ProblemException;
-import tidemark.node.base.config.TableSelection;
-import java.util.stream.Collectors;
-import tidemark.node.io.sequence.SequenceReading;
-import tidemark.node.command.promote.convert.PromotedTables;
 import java.util.ArrayList;
-import tidemark.node.io.replica.cutoff.CutoffListing;
-import tidemark.node.io.definitions.ReservedWords;
-import java.util.Optional;
-import tidemark.node.command.promote.sequence.SequencePlanner;
-import java.util.List;
 import java.util.HashSet;
-import tidemark.node.io.replica.layout.TableLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
-import java.io.OutputStream;
-import tidemark.node.io.definitions.Definitions;
-import java.util.Map;
-import tidemark.node.io.replica.collect.SchemaAtLsn;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.convert.DefinitionChoice;
+import tidemark.node.command.promote.convert.PromotedTables;
+import tidemark.node.command.promote.sequence.SequencePlanner;
+import tidemark.node.io.definitions.Definitions;
+import tidemark.node.io.definitions.ReservedWords;
+import tidemark.node.io.replica.collect.SchemaAtLsn;
+import tidemark.node.io.replica.cutoff.CutoffListing;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.sequence.SequenceReading;
 
 /** One export of a site. Its constructor chooses the LSN, and fails before anything is written. */
 public final class Export {
@@ -52,14 +53,16 @@ public final class Export {
    * @param cutoff empty for the present state
    * @param withPrivileges whether to include the owners, grants and policies
    */
-  public record Request(Site site, Optional<String> cutoff, TableSelection selection, boolean withPrivileges) {}
+  public record Request(
+      Site site, Optional<String> cutoff, TableSelection selection, boolean withPrivileges) {}
 
   /**
    * What was written.
    *
    * @param leftOut the source's objects that it lacks
    */
-  public record Report(String lsn, int tables, long rows, List<String> leftOut, List<String> notes) {}
+  public record Report(
+      String lsn, int tables, long rows, List<String> leftOut, List<String> notes) {}
 
   private final Request request;
   private final Session reader;
@@ -76,7 +79,9 @@ public final class Export {
     for (int attempt = 1; !chooseLsn(scope); attempt++) {
       if (attempt == ATTEMPTS) {
         throw new ProblemException(
-            "some shard has no copy that gives the source's definitions at " + lsn, "", "See \"tidemark status\".");
+            "some shard has no copy that gives the source's definitions at " + lsn,
+            "",
+            "See \"tidemark status\".");
       }
     }
     for (Table table : selected().tables()) {
@@ -92,17 +97,28 @@ public final class Export {
     PromotedTables tables = DefinitionChoice.exact(catalog, definitions).outline();
     List<String> notes = new ArrayList<>(tables.emptied().stream().toList());
     if (!schema.hasAllDdl()) {
-      notes.add("Constraints, views, functions and grants may lack the last DDL before " + lsn + ".");
+      notes.add(
+          "Constraints, views, functions and grants may lack the last DDL before " + lsn + ".");
     }
-    Map<Integer, String> sequences = new SequencePlanner(tables, shards, SequenceReading.NONE, lsn).statements(notes::add);
-    sequences.keySet().retainAll(
-        tables.all(Definitions.Statement.class).stream().map(Definitions.Statement::creates).collect(Collectors.toSet()));
+    Map<Integer, String> sequences =
+        new SequencePlanner(tables, shards, SequenceReading.NONE, lsn).statements(notes::add);
+    sequences
+        .keySet()
+        .retainAll(
+            tables.all(Definitions.Statement.class).stream()
+                .map(Definitions.Statement::creates)
+                .collect(Collectors.toSet()));
     SchemaScript script = new SchemaScript(tables, sequences, request.withPrivileges());
 
-    String preamble = PREAMBLE.formatted(lsn, Database.TEXT_FORMAT_CLAUSES.replace(" SET ", "; SET "));
+    String preamble =
+        PREAMBLE.formatted(lsn, Database.TEXT_FORMAT_CLAUSES.replace(" SET ", "; SET "));
     out.write((preamble + script.beforeRows()).getBytes(UTF_8));
     long rows =
-        new ExportedRows(reader, !request.site().heads().isEmpty(), lsn, withoutGeneratedColumns(catalog, tables))
+        new ExportedRows(
+                reader,
+                !request.site().heads().isEmpty(),
+                lsn,
+                withoutGeneratedColumns(catalog, tables))
             .writeTo(out, expectedRows(catalog));
     out.write((script.afterRows() + "-- The export is complete.\n").getBytes(UTF_8));
     out.flush();
@@ -114,7 +130,11 @@ public final class Export {
     if (request.cutoff().isPresent()) {
       reader.call("SELECT set_config('tidemark.as_of', ?, false)", request.cutoff().get());
     }
-    lsn = reader.lsn(request.cutoff().isPresent() ? "SELECT tidemark.consistent_lsn()" : "SELECT tidemark.pin()");
+    lsn =
+        reader.lsn(
+            request.cutoff().isPresent()
+                ? "SELECT tidemark.consistent_lsn()"
+                : "SELECT tidemark.pin()");
     shards.clear();
     for (Copy copy : request.site().copies()) {
       if (copy.shard().number() == shards.size()) {
@@ -150,10 +170,14 @@ public final class Export {
     }
     List<Table> tables =
         all.tables().stream()
-            .filter(table -> !unwanted.contains(table.id()) && request.selection().selects(table.qualifiedName()))
+            .filter(
+                table ->
+                    !unwanted.contains(table.id())
+                        && request.selection().selects(table.qualifiedName()))
             .toList();
     List<Integer> ids = tables.stream().map(Table::id).toList();
-    return all.with(tables, parents.stream().map(parent -> parent.withOnly(ids)).toList(), all.types());
+    return all.with(
+        tables, parents.stream().map(parent -> parent.withOnly(ids)).toList(), all.types());
   }
 
   /** The WAL may carry such a column, but {@code COPY} cannot fill it. */
@@ -165,14 +189,27 @@ public final class Export {
               .filter(column -> !column.generated().isEmpty())
               .map(Definitions.Column::number)
               .collect(Collectors.toSet());
-      List<Table.Column> columns = table.columns().stream().filter(each -> !generated.contains(each.number())).toList();
-      reduced.add(new Table(table.id(), table.schema(), table.name(), columns, List.of(), List.of(), List.of(), 0));
+      List<Table.Column> columns =
+          table.columns().stream().filter(each -> !generated.contains(each.number())).toList();
+      reduced.add(
+          new Table(
+              table.id(),
+              table.schema(),
+              table.name(),
+              columns,
+              List.of(),
+              List.of(),
+              List.of(),
+              0));
     }
     return catalog.with(reduced, catalog.parents(), catalog.types());
   }
 
   private long expectedRows(Catalog catalog) throws SQLException {
-    String[] storage = catalog.tables().stream().map(table -> new TableLayout(table).current()).toArray(String[]::new);
+    String[] storage =
+        catalog.tables().stream()
+            .map(table -> new TableLayout(table).current())
+            .toArray(String[]::new);
     long rows = 0;
     for (Session shard : shards) {
       rows +=

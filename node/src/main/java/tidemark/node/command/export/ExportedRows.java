@@ -1,23 +1,24 @@
 package tidemark.node.command.export;
 
-import java.util.Set;
-import tidemark.node.base.postgres.Database;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import tidemark.core.schema.Catalog;
-import tidemark.node.base.postgres.Sql;
-import tidemark.core.log.Lsn;
+import java.io.OutputStream;
 import java.sql.SQLException;
-import tidemark.core.ProblemException;
-import tidemark.node.status.StatusText;
+import java.util.Set;
 import java.util.stream.Collectors;
-import tidemark.node.io.replica.tag.TaggedRows;
-import tidemark.node.base.terminal.ProgressBar;
-import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
-import java.io.OutputStream;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.terminal.ProgressBar;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.status.StatusText;
 
 /**
  * Copies tables' rows from a reader's session into an export. The session is at a cut-off or a pin,
@@ -46,8 +47,15 @@ final class ExportedRows {
     try (ProgressBar bar = new ProgressBar()) {
       int number = 0;
       for (Table table : catalog.tables()) {
-        String place = "table %d of %d, %s".formatted(++number, catalog.tables().size(), StatusText.printable(table.qualifiedName()));
-        Runnable progress = () -> bar.update((double) rows / Math.max(1, expected), "Exported %,d rows; at %s".formatted(rows, place));
+        String place =
+            "table %d of %d, %s"
+                .formatted(
+                    ++number, catalog.tables().size(), StatusText.printable(table.qualifiedName()));
+        Runnable progress =
+            () ->
+                bar.update(
+                    (double) rows / Math.max(1, expected),
+                    "Exported %,d rows; at %s".formatted(rows, place));
         progress.run();
         try {
           write(table, out, progress);
@@ -64,12 +72,18 @@ final class ExportedRows {
 
   static ProblemException cannotExport(Table table, String why) {
     return new ProblemException(
-        "cannot export table " + table.qualifiedName(), why, "Export a later state, or leave the table out with --exclude.");
+        "cannot export table " + table.qualifiedName(),
+        why,
+        "Export a later state, or leave the table out with --exclude.");
   }
 
-  private void write(Table table, OutputStream out, Runnable progress) throws IOException, SQLException {
+  private void write(Table table, OutputStream out, Runnable progress)
+      throws IOException, SQLException {
     String columns = Sql.columns(table);
-    out.write("COPY %s %s FROM stdin;\n".formatted(Sql.name(table), columns.isEmpty() ? "" : "(" + columns + ")").getBytes(UTF_8));
+    out.write(
+        "COPY %s %s FROM stdin;\n"
+            .formatted(Sql.name(table), columns.isEmpty() ? "" : "(" + columns + ")")
+            .getBytes(UTF_8));
     reader.execute(Sql.BEGIN_SNAPSHOT);
     reader.copyOut(
         "COPY (SELECT %s FROM %s) TO STDOUT".formatted(columns, ownRowsOf(table)),
@@ -84,8 +98,8 @@ final class ExportedRows {
   }
 
   /**
-   * The view of a table with children has their rows too. Its storage is read instead, in a snapshot
-   * for which the view has answered.
+   * The view of a table with children has their rows too. Its storage is read instead, in a
+   * snapshot for which the view has answered.
    */
   private String ownRowsOf(Table table) throws SQLException {
     if (!parents.contains(table.id())) {
@@ -94,6 +108,8 @@ final class ExportedRows {
     reader.execute("SELECT count(*) FROM " + Sql.name(table));
     return new TableLayout(table).versions()
         + " WHERE "
-        + (isHead ? "_tm_from <= %1$d AND _tm_to > %1$d".formatted(lsn.bits()) : TaggedRows.currentAt(lsn));
+        + (isHead
+            ? "_tm_from <= %1$d AND _tm_to > %1$d".formatted(lsn.bits())
+            : TaggedRows.currentAt(lsn));
   }
 }

@@ -1,14 +1,15 @@
 package tidemark.node.command.export;
 
 import java.util.ArrayList;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
 import java.util.HashMap;
-import tidemark.node.io.definitions.Definitions;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import tidemark.node.io.definitions.SqlText;
+import java.util.Set;
 import java.util.stream.Collectors;
+import tidemark.node.io.definitions.Definitions;
+import tidemark.node.io.definitions.SqlText;
+
 /**
  * Puts statements in an order in which they can run: each comes after those that create the objects
  * that it names. One that needs a missing object is left out, and so is all that needs its own.
@@ -57,7 +58,8 @@ final class OrderedScript {
     }
     for (List<String> name : SqlText.qualifiedNames(step.sql())) {
       List<Integer> namesakes = objectsByName.getOrDefault(name, List.of());
-      if (!namesakes.isEmpty() && namesakes.stream().filter(id -> provide(id, text)).toList().isEmpty()) {
+      if (!namesakes.isEmpty()
+          && namesakes.stream().filter(id -> provide(id, text)).toList().isEmpty()) {
         leftOut.add(step.subject());
         if (step.creates()) {
           missing.add(step.owner());

@@ -1,17 +1,17 @@
 package tidemark.node.command.export;
 
-import java.util.Set;
-import java.util.HashMap;
-import java.util.stream.Collectors;
-import tidemark.node.command.promote.convert.PromotedTables;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.stream.Stream;
+import java.util.HashMap;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.node.command.export.OrderedScript.Step;
+import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.io.definitions.Definitions.Column;
 import tidemark.node.io.definitions.Definitions.Constraint;
 import tidemark.node.io.definitions.Definitions.Index;
@@ -23,7 +23,13 @@ import tidemark.node.io.definitions.Definitions.Statement;
 final class SchemaScript {
   /** These name roles, which the database that gets the export may lack. */
   private static final List<Stage> PRIVILEGES =
-      List.of(Stage.POLICY, Stage.OWNER, Stage.LATE_OWNER, Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER);
+      List.of(
+          Stage.POLICY,
+          Stage.OWNER,
+          Stage.LATE_OWNER,
+          Stage.REVOCATION,
+          Stage.GRANT,
+          Stage.SECURITY_DEFINER);
 
   private final PromotedTables tables;
   private final boolean withPrivileges;
@@ -48,7 +54,8 @@ final class SchemaScript {
     add(afterRows, List.of(Stage.IDENTITY, Stage.CODE, Stage.DEFAULT));
     addIndexes(index -> tables.relation(index.owner()).isEmpty());
     addConstraints(afterRows, each -> true);
-    new TreeMap<>(sequences).forEach((id, sql) -> afterRows.add(new Step(id, false, "a sequence's value", sql)));
+    new TreeMap<>(sequences)
+        .forEach((id, sql) -> afterRows.add(new Step(id, false, "a sequence's value", sql)));
     add(afterRows, List.of(Stage.PROTECTION, Stage.RULE, Stage.TUNING, Stage.COMMENT));
     add(afterRows, withPrivileges ? PRIVILEGES : List.of());
     add(afterRows, List.of(Stage.OWNED_BY));
@@ -56,7 +63,9 @@ final class SchemaScript {
     add(afterRows, List.of(Stage.REFRESH));
     ordered =
         new OrderedScript(
-            tables.names(), tables.leftOutTables(), Stream.concat(beforeRows.stream(), afterRows.stream()).toList());
+            tables.names(),
+            tables.leftOutTables(),
+            Stream.concat(beforeRows.stream(), afterRows.stream()).toList());
   }
 
   String beforeRows() {
@@ -105,7 +114,8 @@ final class SchemaScript {
               .toList();
       beforeRows.add(new Step(table.owner(), true, "table " + table.name(), table.create(columns)));
       for (Relation parent : tables.parents(table)) {
-        beforeRows.add(new Step(table.owner(), false, "the parent of " + table.name(), table.join(parent)));
+        beforeRows.add(
+            new Step(table.owner(), false, "the parent of " + table.name(), table.join(parent)));
       }
     }
   }
@@ -123,7 +133,8 @@ final class SchemaScript {
     List<Index> indexes = tables.all(Index.class).stream().filter(wanted).toList();
     Set<String> names = indexes.stream().map(Index::qualifiedName).collect(Collectors.toSet());
     for (Index index : indexes) {
-      String sql = index.constraint().isEmpty() ? index.create() : index.addConstraint(index.constraint());
+      String sql =
+          index.constraint().isEmpty() ? index.create() : index.addConstraint(index.constraint());
       afterRows.add(new Step(index.owner(), false, "index " + index.qualifiedName(), sql));
     }
     for (Index index : indexes) {

@@ -138,7 +138,8 @@ public record Definitions(List<Item> items) {
       boolean parsesOwnType)
       implements Item {
     public String create() {
-      return "CREATE %sINDEX %s ON ONLY %s USING %s".formatted(unique ? "UNIQUE " : "", name, table, method);
+      return "CREATE %sINDEX %s ON ONLY %s USING %s"
+          .formatted(unique ? "UNIQUE " : "", name, table, method);
     }
 
     public String addConstraint(String definition) {

@@ -1,12 +1,12 @@
 package tidemark.node.role.gate;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -136,7 +136,8 @@ public final class GateRole {
               leadership,
               controller,
               poller::settings,
-              poller.notCarried(), new ConcurrentHashMap<>());
+              poller.notCarried(),
+              new ConcurrentHashMap<>());
       poller.identify(setup.id());
       RebuildProgress rebuilds = new RebuildProgress();
       StatusBuilder statusBuilder =

@@ -219,19 +219,14 @@ final class IndexSteps {
           .add(
               phase,
               "attaching " + index.qualifiedName(),
-              rights.link(
-                  byName.get(index.parent()).owner(),
-                  index.owner(),
-                  index.attach()))
+              rights.link(byName.get(index.parent()).owner(), index.owner(), index.attach()))
           .needs(Fact.MADE, index.qualifiedName())
           .needs(Fact.MADE, index.parent());
     }
   }
 
   private String addConstraint(Index index, String definition) {
-    return rights.alter(
-        index.owner(),
-        index.addConstraint(definition));
+    return rights.alter(index.owner(), index.addConstraint(definition));
   }
 
   private static List<Existing> existing(Session session, Table table, OwnObjects ownObjects)

@@ -242,8 +242,8 @@ public final class PromotedTables {
   }
 
   public Set<Integer> leftOutTables() {
- return leftOut.keySet();
- }
+    return leftOut.keySet();
+  }
 
   /** Whether row security or grants on columns cover some of the table's rows. */
   boolean isLimited(int id) {

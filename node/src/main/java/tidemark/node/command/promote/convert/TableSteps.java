@@ -177,8 +177,7 @@ record TableSteps(
   private String join(Relation child, Relation parent) {
     UnaryOperator<String> asOwner = sql -> rights.link(parent.owner(), child.owner(), sql);
     if (parent.isPartitioned()) {
-      String attach =
-          child.join(parent);
+      String attach = child.join(parent);
       if (proofs.boundsHold(child)) {
         String addCheck = call("check_bound", parent.name(), child.name(), child.bound());
         return withoutScan(child, addCheck, attach, asOwner);

@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.sequence;
 
-import java.util.function.Consumer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.SequenceMark;
 import tidemark.core.schema.Table;

@@ -1,6 +1,5 @@
 package tidemark.node.io.replica.collect;
 
-import tidemark.node.io.replica.cutoff.CutoffTable;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.tag.KeptVersions;
 
@@ -111,7 +111,10 @@ public final class CutoffKeeper {
       return;
     }
     KeptVersions versions = new KeptVersions(source, kept);
-    String size = source.columns().stream().map(each -> "coalesce(pg_column_size(%s), 0)".formatted(Sql.name(each.name()))).reduce("0::int8", "%s + %s"::formatted);
+    String size =
+        source.columns().stream()
+            .map(each -> "coalesce(pg_column_size(%s), 0)".formatted(Sql.name(each.name())))
+            .reduce("0::int8", "%s + %s"::formatted);
     String query =
         Sql.template(
             CutoffKeeper.class,

@@ -1,11 +1,7 @@
 package tidemark.node.io.replica.collect;
 
-import tidemark.node.io.replica.tag.KeptVersions;
-import tidemark.node.base.config.Config;
-import tidemark.core.cutoff.CutoffPolicy;
 import com.google.common.collect.SetMultimap;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,10 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tidemark.core.collect.AnalyzeSchedule;
 import tidemark.core.collect.UndoSchedule;
+import tidemark.core.cutoff.CutoffPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -34,6 +32,7 @@ import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.MissedChanges;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.tag.KeptVersions;
 import tidemark.node.io.replica.tag.TagCollector;
 
 /**
@@ -41,7 +40,8 @@ import tidemark.node.io.replica.tag.TagCollector;
  * planner's statistics fresh.
  *
  * <p>No grace period is needed: a snapshot that sees the delete also sees that LSN. Only shards
- * keep versions longer, for heads that read at an earlier LSN. The versions that were current at a cut-off stay for as long as that does.
+ * keep versions longer, for heads that read at an earlier LSN. The versions that were current at a
+ * cut-off stay for as long as that does.
  */
 public final class OldVersionCollector {
   private static final long PAUSE_MILLIS = 1000;
@@ -99,7 +99,8 @@ public final class OldVersionCollector {
 
   private boolean wasTracking;
 
-  public OldVersionCollector(Scope scope, Replica replica, Config.Apply settings, CutoffKeeper.Pins pins)
+  public OldVersionCollector(
+      Scope scope, Replica replica, Config.Apply settings, CutoffKeeper.Pins pins)
       throws SQLException, CopyNotBuiltException {
     session = replica.open(scope, "collect");
     session.execute(
@@ -251,7 +252,10 @@ public final class OldVersionCollector {
         long added = Math.abs(now.inserts() - collectedAt.getOrDefault(name, 0L));
         found.add(
             new UndoSchedule.Undo(
-                layout.table().id(), now.rows(), countsInserts ? added : Long.MAX_VALUE, cutoffs.keptRows(name)));
+                layout.table().id(),
+                now.rows(),
+                countsInserts ? added : Long.MAX_VALUE,
+                cutoffs.keptRows(name)));
       }
     }
     return found;
@@ -311,7 +315,8 @@ public final class OldVersionCollector {
   }
 
   /** {@code pending} is the condition for a version that a later pass has to look at. */
-  private void collect(String name, Lsn bound, String removable, String pending) throws SQLException {
+  private void collect(String name, Lsn bound, String removable, String pending)
+      throws SQLException {
     if (!needsCollecting(name)) {
       return;
     }

@@ -1,15 +1,16 @@
 package tidemark.node.io.replica.collect;
 
-import tidemark.node.io.definitions.StoredDefinitions;
 import java.sql.SQLException;
-import tidemark.node.io.replica.ddl.CatalogVersions;
 import java.util.List;
-import tidemark.node.Json;
-import tidemark.node.io.definitions.KnownDefinitions;
-import tidemark.core.schema.Catalog;
 import java.util.Optional;
-import tidemark.node.base.postgres.Session;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.definitions.KnownDefinitions;
+import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+
 /**
  * The source's catalog and definitions at one LSN. A copy keeps those of each cut-off, for exports.
  *
@@ -39,7 +40,10 @@ public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl
     for (Lsn lsn : due) {
       Optional<SchemaAtLsn> schema = derive(copy, lsn);
       if (schema.isPresent()) {
-        copy.call("UPDATE tidemark_data.cutoff SET schema = ? WHERE lsn = ?", Json.write(schema.get()), lsn.bits());
+        copy.call(
+            "UPDATE tidemark_data.cutoff SET schema = ? WHERE lsn = ?",
+            Json.write(schema.get()),
+            lsn.bits());
       }
     }
   }
@@ -52,6 +56,8 @@ public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl
     return new StoredDefinitions(copy)
         .at(lsn, entry.source().source().definers())
         .filter(known -> lsn.covers(entry.since()))
-        .map((KnownDefinitions known) -> new SchemaAtLsn(entry.source(), known.body(), known.hasAllDdl()));
+        .map(
+            (KnownDefinitions known) ->
+                new SchemaAtLsn(entry.source(), known.body(), known.hasAllDdl()));
   }
 }

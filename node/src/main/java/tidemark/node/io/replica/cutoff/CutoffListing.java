@@ -1,10 +1,10 @@
 package tidemark.node.io.replica.cutoff;
 
-import tidemark.core.Problem;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import tidemark.core.Problem;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
@@ -24,7 +24,13 @@ public record CutoffListing(List<Entry> entries, List<Problem> problems) {
 
   /** A row of a site's view {@code tidemark.cutoffs}. */
   public record Entry(
-      String name, String site, String lsn, String createdAt, String expiresAt, String state, long bytes) {}
+      String name,
+      String site,
+      String lsn,
+      String createdAt,
+      String expiresAt,
+      String state,
+      long bytes) {}
 
   public static CutoffListing of(List<Site> sites) {
     List<Entry> entries = new ArrayList<>();
@@ -33,7 +39,11 @@ public record CutoffListing(List<Entry> entries, List<Problem> problems) {
       try (Scope scope = new Scope()) {
         entries.addAll(on(site, connect(scope, site).withNetworkTimeout(TIMEOUT)));
       } catch (SQLException e) {
-        problems.add(new Problem("cannot read site " + site.name(), Database.firstLine(e), "See \"tidemark status\"."));
+        problems.add(
+            new Problem(
+                "cannot read site " + site.name(),
+                Database.firstLine(e),
+                "See \"tidemark status\"."));
       }
     }
     return new CutoffListing(entries, problems);
@@ -56,13 +66,22 @@ public record CutoffListing(List<Entry> entries, List<Problem> problems) {
 
   /** For each site that can show the cut-off of this name, its entry. */
   public List<Entry> readable(String name) {
-    return entries.stream().filter(each -> each.name().equals(name) && each.state().equals("kept")).toList();
+    return entries.stream()
+        .filter(each -> each.name().equals(name) && each.state().equals("kept"))
+        .toList();
   }
 
   private static List<Entry> on(Site site, Session server) throws SQLException {
     return server.list(
         QUERY,
         row ->
-            new Entry(row.getString(1), site.name(), row.getString(2), row.getString(3), row.getString(4), row.getString(5), row.getLong(6)));
+            new Entry(
+                row.getString(1),
+                site.name(),
+                row.getString(2),
+                row.getString(3),
+                row.getString(4),
+                row.getString(5),
+                row.getLong(6)));
   }
 }

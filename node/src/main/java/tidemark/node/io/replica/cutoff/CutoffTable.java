@@ -14,7 +14,9 @@ import tidemark.node.base.postgres.Sql;
 
 /** A copy's table {@code tidemark_data.cutoff}. */
 public record CutoffTable(Session session) {
-  /** A condition on a row of {@code followed}. The source prints a user's function with its schema. */
+  /**
+   * A condition on a row of {@code followed}. The source prints a user's function with its schema.
+   */
   private static final String HAS_INDIRECT_POLICY =
       "jsonb_path_exists(wanted, '$.policies[*] ? (@.reads_tables == true"
           + " || @.condition like_regex \"([.][^ .(]+|\\\")[(]\")')";
@@ -35,11 +37,17 @@ public record CutoffTable(Session session) {
   public void apply(SchemaChange.Cutoff change, Lsn commit) throws SQLException {
     session.call(
         "UPDATE tidemark_data.cutoff SET ended = ? WHERE name = ? AND ended > ? AND lsn <= ?",
-        commit.bits(), change.name(), commit.bits(), commit.bits());
+        commit.bits(),
+        change.name(),
+        commit.bits(),
+        commit.bits());
     if (!change.drops()) {
       session.call(
           "SELECT tidemark_data.keep_cutoff(?, ?, to_timestamp(? / 1e6), to_timestamp(? / 1e6))",
-          change.name(), commit.bits(), change.createdMicros(), change.expiresMicros());
+          change.name(),
+          commit.bits(),
+          change.createdMicros(),
+          change.expiresMicros());
     }
   }
 
@@ -51,8 +59,13 @@ public record CutoffTable(Session session) {
             + " FROM tidemark_data.cutoff ORDER BY lsn, expires_at DESC NULLS LAST, name",
         row ->
             new Cutoff(
-                row.getString(1), new Lsn(row.getLong(2)), new Lsn(row.getLong(3)),
-                row.getBoolean(4), row.getBoolean(5), row.getBoolean(6), row.getLong(7)));
+                row.getString(1),
+                new Lsn(row.getLong(2)),
+                new Lsn(row.getLong(3)),
+                row.getBoolean(4),
+                row.getBoolean(5),
+                row.getBoolean(6),
+                row.getLong(7)));
   }
 
   public void record(CutoffPolicy.Decision decision) throws SQLException {
@@ -60,11 +73,15 @@ public record CutoffTable(Session session) {
       // With this lock, a rival collector either has passed the LSN already, or will see the row.
       session.call(
           "SELECT tidemark_data.keep_cutoff(?::pg_lsn::text, ?, now(), NULL)"
-          + " FROM (SELECT FROM tidemark_data.shard FOR SHARE) locked", pin.toString(), pin.bits());
+              + " FROM (SELECT FROM tidemark_data.shard FOR SHARE) locked",
+          pin.toString(),
+          pin.bits());
     }
     for (Cutoff each : decision.forgotten()) {
       session.call(
-          "DELETE FROM tidemark_data.cutoff WHERE (name, lsn) = (?, ?)", each.name(), each.lsn().bits());
+          "DELETE FROM tidemark_data.cutoff WHERE (name, lsn) = (?, ?)",
+          each.name(),
+          each.lsn().bits());
     }
     for (Map.Entry<Cutoff, Cutoff.Loss> each : decision.lost().entrySet()) {
       set(each.getKey(), "lost", each.getValue().name().toLowerCase(Locale.ROOT).replace('_', ' '));
@@ -78,6 +95,8 @@ public record CutoffTable(Session session) {
   private void set(Cutoff cutoff, String column, Object value) throws SQLException {
     session.call(
         "UPDATE tidemark_data.cutoff SET " + column + " = ? WHERE (name, lsn) = (?, ?)",
-        value, cutoff.name(), cutoff.lsn().bits());
+        value,
+        cutoff.name(),
+        cutoff.lsn().bits());
   }
 }

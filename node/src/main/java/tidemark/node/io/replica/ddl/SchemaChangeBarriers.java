@@ -1,6 +1,5 @@
 package tidemark.node.io.replica.ddl;
 
-import tidemark.node.io.replica.cutoff.CutoffTable;
 import java.sql.Array;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -28,6 +27,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.FragmentTable;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -213,8 +213,9 @@ public final class SchemaChangeBarriers {
   }
 
   /**
-   * Stores the definitions and cut-offs among the {@code made} first barriers, and those that follow them
-   * directly, since they change nothing else. Returns how many barriers are finished then.
+   * Stores the definitions and cut-offs among the {@code made} first barriers, and those that
+   * follow them directly, since they change nothing else. Returns how many barriers are finished
+   * then.
    */
   private static int keepRecords(Session session, List<StagedChanges.Barrier> run, int made)
       throws SQLException {
@@ -239,7 +240,8 @@ public final class SchemaChangeBarriers {
 
   private void rememberName(SchemaChange schemaChange) {
     if (!(schemaChange instanceof SchemaChange.End
-        || schemaChange instanceof SchemaChange.Redefined || schemaChange instanceof SchemaChange.Cutoff)) {
+        || schemaChange instanceof SchemaChange.Redefined
+        || schemaChange instanceof SchemaChange.Cutoff)) {
       displayName = name(schemaChange);
     }
   }

@@ -1,16 +1,16 @@
 package tidemark.node.io.replica.tag;
 
-import tidemark.core.log.Lsn;
-import tidemark.core.cutoff.KeptLsns;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.HashMap;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import tidemark.core.apply.TagRange;
+import tidemark.core.cutoff.KeptLsns;
+import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
@@ -28,7 +28,9 @@ public final class TagCollector {
 
   private final Session session;
 
-  /** The ranges that stay for cut-offs, each with the LSNs below its commit when it was collected. */
+  /**
+   * The ranges that stay for cut-offs, each with the LSNs below its commit when it was collected.
+   */
   private final Map<Range, KeptLsns> staying = new HashMap<>();
 
   public TagCollector(Session session) {
@@ -50,7 +52,8 @@ public final class TagCollector {
                 row -> new Range(row.getLong(1), new Lsn(row.getLong(2)))));
     staying.keySet().retainAll(Set.copyOf(ranges));
     ranges.removeIf(
-        each -> !floor.covers(each.commit()) || kept.below(each.commit()).equals(staying.get(each)));
+        each ->
+            !floor.covers(each.commit()) || kept.below(each.commit()).equals(staying.get(each)));
     if (ranges.isEmpty()) {
       return List.of();
     }
@@ -64,7 +67,10 @@ public final class TagCollector {
       TableLayout layout = new TableLayout(table.get());
       session.execute(
           "DELETE FROM %s WHERE _tm_to >= %d AND _tm_to <@ %s::int8multirange AND %s"
-              .formatted(layout.undo(), TagRange.LOWEST_TAG, Sql.literal(tags.getValue()),
+              .formatted(
+                  layout.undo(),
+                  TagRange.LOWEST_TAG,
+                  Sql.literal(tags.getValue()),
                   new KeptVersions(table.get(), kept).isUnneeded()));
       changed.add(layout.name("undo"));
     }

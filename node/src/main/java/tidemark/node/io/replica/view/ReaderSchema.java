@@ -1,8 +1,8 @@
 package tidemark.node.io.replica.view;
 
-import tidemark.node.io.replica.cutoff.CutoffTable;
 import java.util.Map;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /** What readers find in the schema {@code tidemark}, on a copy and on a head alike. */
@@ -51,11 +51,14 @@ public final class ReaderSchema {
             ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
   }
 
-  /** {@code tidemark.status} and its sister views, and all that belongs to {@code tidemark.cutoffs}. */
+  /**
+   * {@code tidemark.status} and its sister views, and all that belongs to {@code tidemark.cutoffs}.
+   */
   public static String statusViews(boolean onHead) {
     String leased =
         onHead ? " AND until > tidemark.uptime()" : " AND tidemark.kept_its_name(version, witness)";
-    return Sql.template(ReaderSchema.class, "status.sql", Map.of("leased", leased)) + CutoffTable.installScript(onHead);
+    return Sql.template(ReaderSchema.class, "status.sql", Map.of("leased", leased))
+        + CutoffTable.installScript(onHead);
   }
 
   /** Takes back what default privileges have granted, and grants what copies and heads share. */

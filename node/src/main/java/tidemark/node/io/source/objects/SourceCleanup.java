@@ -40,9 +40,12 @@ public final class SourceCleanup {
     others = all.stream().filter(chosen.negate()).toList();
     delegations =
         closed || keepGrants || !others.isEmpty() ? List.of() : DelegatedInstall.usable(session);
-    shared = closed || ours.isEmpty() || !others.isEmpty() ? List.of() : session.texts(
-        "SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = to_regnamespace('tidemark_cutoff')"
-        + " UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = 'tidemark_cutoff'");
+    shared =
+        closed || ours.isEmpty() || !others.isEmpty()
+            ? List.of()
+            : session.texts(
+                "SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = to_regnamespace('tidemark_cutoff')"
+                    + " UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = 'tidemark_cutoff'");
   }
 
   /**

@@ -274,7 +274,9 @@ public final class SourceObjects {
     values.put(
         "make_notes_private",
         new SourceCatalog(name + "_notes").query("revoke-default-privileges.sql", Map.of()));
-    values.put("make_cutoff_private", new SourceCatalog("tidemark_cutoff").query("revoke-default-privileges.sql", Map.of()));
+    values.put(
+        "make_cutoff_private",
+        new SourceCatalog("tidemark_cutoff").query("revoke-default-privileges.sql", Map.of()));
     values.put("describe_common", Sql.literal(catalog.describingInTrigger(false)));
     values.put("describe_thoroughly", Sql.literal(catalog.describingInTrigger(true)));
     String types = catalog.query("types.sql", Map.of("roots", "SELECT unnest($1)"));

@@ -1,8 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import tidemark.node.io.replica.cutoff.CutoffTable;
-import tidemark.node.base.postgres.Session;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
@@ -10,6 +7,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +22,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.Znodes;
@@ -33,6 +32,7 @@ import tidemark.node.io.replica.PromotedException;
 import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.collect.OldVersionCollector;
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.ddl.IndexBuilder;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.RenewedProofs;

@@ -1,6 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import tidemark.node.io.replica.cutoff.CutoffTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -29,6 +28,7 @@ import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.PromotedException;
 import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.head.FenceWitnesses;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.HeadSession;
@@ -128,7 +128,8 @@ public final class HeadConnection {
     while (true) {
       HeadAction action = controller.take(HeadAction.class, name);
       checkSiteNotPromoted(session);
-      if ((action instanceof HeadAction.Publish || action instanceof HeadAction.Serve) && upkeep.runIfDue()) {
+      if ((action instanceof HeadAction.Publish || action instanceof HeadAction.Serve)
+          && upkeep.runIfDue()) {
         term.pinsOnHeads().put(name, CutoffTable.pinsOn(session.session()));
       }
       if (action instanceof HeadAction.Activate activate) {

@@ -1,11 +1,11 @@
 package tidemark.node.role.gate.term;
 
-import tidemark.core.log.Lsn;
-import java.util.Set;
-import java.util.Map;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.task.Scope;
@@ -30,7 +30,8 @@ public record LeaderTerm(
     Leadership leadership,
     ControllerDriver controller,
     Supplier<DatabaseSettings> sourceSettings,
-    NotCarried notCarried, Map<String, Set<Lsn>> pinsOnHeads) {
+    NotCarried notCarried,
+    Map<String, Set<Lsn>> pinsOnHeads) {
   Optional<SourceNotes> sourceNotes(Scope scope) throws SQLException {
     return Source.of(config).notes(scope, setup.slot());
   }
