@@ -24,7 +24,7 @@ public final class SourceMessageCodec implements SourceMessage.Codec {
               SchemaChange.Republished.class,
               SchemaChange.SequencesMoved.class,
               SchemaChange.LimitsChanged.class,
-              SchemaChange.Open.class,
+              SchemaChange.Open.class, SchemaChange.OpenSeveral.class,
               SchemaChange.End.class,
               SourceMessage.Piece.class,
               SourceMessage.UnpublishedDrops.class,

@@ -64,6 +64,9 @@ public final class Worker {
   /** By stream, the part's last chunk that a batch has taken. It is staged until that commits. */
   private final Map<Long, Long> taken = new HashMap<>();
 
+  /** How many of the tables that the part reopens have no deferred chunk left to take. */
+  private int replayed;
+
   private boolean mayFillAhead;
 
   /**
@@ -384,6 +387,7 @@ public final class Worker {
     passed = 0;
     passedDigest = 0;
     taken.clear();
+ replayed = 0;
     return true;
   }
 
@@ -399,7 +403,15 @@ public final class Worker {
     if (passedBarrier) {
       return false;
     }
-    Change replay = part.changes().get(0);
+    for (; replayed < part.changes().size() && part.changes().get(replayed).kind() == Change.Kind.REPLAY; replayed++) {
+      if (!replay(part.changes().get(replayed), part, batch, staged)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean replay(Change replay, FrameItem.Part part, Batch batch, StagedChanges staged) {
     if (replay.token() == Catalog.STALE) {
       return dropDeferred(StagedChanges.deferredStream(replay.table()), batch, staged);
     }

@@ -1,5 +1,6 @@
 package tidemark.core.capture;
 
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +95,7 @@ final class SchemaMessageHandler {
       into.atCommit(() -> load(piece, into));
     } else if (message instanceof SchemaChange.NamesChanged names) {
       into.addChangedNames(savepoint, names);
-    } else if (message instanceof SchemaChange.Open open) {
+    } else if (message instanceof SchemaChange open && !open.opens().isEmpty()) {
       into.atCommit(() -> open(open, nameOf(event), into));
     } else if (message instanceof SchemaChange change) {
       if (message instanceof SchemaChange.Ddl ddl && ddl.origin() == SchemaChange.Origin.TRIGGER) {
@@ -134,21 +135,23 @@ final class SchemaMessageHandler {
    * opened it, and need its changes meanwhile, so capture's own catalog does open it. The part has
    * the same number of changes either way, since a worker may be in the middle of it.
    */
-  private void open(SchemaChange.Open open, long name, Transaction into) {
-    boolean lost =
-        !subject.hasRows().test(open) && schema.catalog().isResyncing(open.table(), open.token());
+  private void open(SchemaChange open, long name, Transaction into) {
+    Map<Integer, SiteHold> lost = new TreeMap<>();
+    for (SchemaChange.Open each : open.opens()) {
+      long token = each.token();
+      if (!subject.hasRows().test(each) && schema.catalog().isResyncing(each.table(), token)) {
+        lost.put(each.table(), SiteHold.ALWAYS);
+        token = Catalog.STALE;
+      }
+      Change replay = each.snapshot().asReplay(each.table(), token);
+      IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
+    }
     SchemaChange forCopies = open;
-    if (lost) {
+    if (!lost.isEmpty()) {
       forCopies =
-          new SchemaChange.Close(
-              List.of(open.table()),
-              ClosureReason.Cause.NOT_COPIED,
-              "",
-              Map.of(open.table(), SiteHold.ALWAYS));
+          new SchemaChange.Close(List.copyOf(lost.keySet()), ClosureReason.Cause.NOT_COPIED, "", lost);
       subject.announce().accept(forCopies);
     }
-    Change replay = open.snapshot().asReplay(open.table(), lost ? Catalog.STALE : open.token());
-    IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
     addBarrier(subject.messageCodec().write(forCopies), 0, name, into);
     into.draft().add(0, open, subject.messageCodec().write(open));
   }

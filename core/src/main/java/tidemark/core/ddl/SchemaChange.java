@@ -151,9 +151,9 @@ public sealed interface SchemaChange extends SourceMessage {
           : inexact.in(column.column()).filter(type -> !accepted.contains(type.entry()));
     }
 
-    /** This description, with a token that begins the resync of a relation. */
-    public Ddl beginningResync(int relation, long token) {
-      return with("the resync of a table", relations, Map.of(relation, token));
+    /** This description, with the tokens that begin the resyncs of some relations. */
+    public Ddl beginningResyncs(Map<Integer, Long> tokens) {
+      return with("the resync of a table", relations, tokens);
     }
 
     /** This description, with some more relations that could not be read. */
@@ -431,13 +431,35 @@ public sealed interface SchemaChange extends SourceMessage {
   record Open(int table, long token, XidSnapshot snapshot, long queues, Lsn rowsEnd)
       implements SchemaChange {
     @Override
-    public Outcome applyTo(Catalog catalog) {
-      CatalogDraft draft = new CatalogDraft(catalog);
-      if (catalog.isResyncing(table, token)) {
-        draft.closed.remove(table);
-      }
-      return draft.finish();
+    public List<Open> opens() {
+      return List.of(this);
     }
+
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return reopen(opens(), catalog);
+    }
+  }
+
+  /** Reopens several tables at one barrier. All have the same {@code queues} and {@code rowsEnd}. */
+  record OpenSeveral(List<Open> opens) implements SchemaChange {
+    /** The message for one or more tables. */
+    public static SchemaChange of(List<Open> opens) {
+      return opens.size() == 1 ? opens.get(0) : new OpenSeveral(opens);
+    }
+
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return reopen(opens, catalog);
+    }
+  }
+
+  private static Outcome reopen(List<Open> opens, Catalog catalog) {
+    CatalogDraft draft = new CatalogDraft(catalog);
+    opens.stream()
+        .filter(open -> catalog.isResyncing(open.table(), open.token()))
+        .forEach(open -> draft.closed.remove(open.table()));
+    return draft.finish();
   }
 
   /**
@@ -465,6 +487,11 @@ public sealed interface SchemaChange extends SourceMessage {
   }
 
   Outcome applyTo(Catalog catalog);
+
+  /** The resyncs that it ends. */
+  default List<Open> opens() {
+    return List.of();
+  }
 
   /** What to call it in a message. */
   default String command() {

@@ -48,7 +48,7 @@ public final class SchemaChangeGroup {
 
   /** Adds the next schema change if it can join. Once one cannot, no later one may be offered. */
   public boolean offer(SchemaChange schemaChange, Lsn commit) {
-    if (schemaChange instanceof SchemaChange.Open) {
+    if (!schemaChange.opens().isEmpty()) {
       return false;
     }
     SchemaChange.Outcome outcome = schemaChange.applyTo(catalog);

@@ -89,6 +89,11 @@ public record Catalog(
     return !closed.isEmpty() && closed.containsKey(table) && closed.get(table).token() == STALE;
   }
 
+  /** Whether the table is closed, and the sites that wait for closed tables wait for it. */
+  public boolean holdsSitesFor(int table) {
+    return closed.containsKey(table) && closed.get(table).hold().holds();
+  }
+
   /** See {@link ClosureReason#intact}. */
   public boolean isClosedIntact(int table) {
     return !closed.isEmpty() && closed.containsKey(table) && closed.get(table).intact();

@@ -128,7 +128,7 @@ class CatalogUpdaterTest {
 
     Catalog copying =
         ddl(Origin.COMPARISON, now(), new Relation(LEAF).value(regclass))
-            .beginningResync(LEAF, 7)
+            .beginningResyncs(Map.of(LEAF, 7L))
             .applyTo(second.catalog())
             .catalog();
     assertThat(copying.isResyncing(LEAF, 7)).isTrue();
@@ -143,7 +143,7 @@ class CatalogUpdaterTest {
     Catalog requested = request.applyTo(catalog).catalog();
     Catalog copying =
         ddl(Origin.COMPARISON, now(), new Relation(LEAF).value(2205))
-            .beginningResync(LEAF, 7)
+            .beginningResyncs(Map.of(LEAF, 7L))
             .applyTo(requested)
             .catalog();
 

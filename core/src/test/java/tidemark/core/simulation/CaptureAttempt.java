@@ -217,7 +217,7 @@ final class CaptureAttempt extends Node {
 
   private void resync(Lsn queued) {
     resyncs.keySet().retainAll(capture.catalog().closed().keySet());
-    resyncs.values().removeIf(resync -> !resync.advance(queued));
+    resyncs.values().removeIf(resync -> !resync.advance(queued, resyncs.values()));
     for (int table : capture.catalog().closed().keySet()) {
       resyncs.computeIfAbsent(table, same -> new TableResync(cluster, capture, table));
     }

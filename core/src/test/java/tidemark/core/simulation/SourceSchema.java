@@ -64,7 +64,7 @@ final class SourceSchema implements SourceMessage.Codec {
   }
 
   SchemaChange beginResync(int table, long token) {
-    return describe(SchemaChange.Origin.COMPARISON, table).beginningResync(table, token);
+    return describe(SchemaChange.Origin.COMPARISON, table).beginningResyncs(Map.of(table, token));
   }
 
   /** Stands for the schema history in ZooKeeper. Every capture attempt must derive the same. */

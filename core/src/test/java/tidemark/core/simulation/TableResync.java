@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.capture.Capture;
@@ -46,8 +47,9 @@ final class TableResync {
    * Returns false once this try is over: the table is open, or the token is void.
    *
    * @param queued the lowest watermark
+   * @param all the tries at all closed tables
    */
-  boolean advance(Lsn queued) {
+  boolean advance(Lsn queued, Collection<TableResync> all) {
     boolean read = capture.read().lsn().covers(announced);
     if (step != Step.AWAITING_EARLIER_WRITERS
         && read
@@ -64,15 +66,35 @@ final class TableResync {
       takeSnapshot();
     } else if (step == Step.READING) {
       sendPiece();
-    } else if (step == Step.SENT
-        && (queued.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE)) {
-      cluster.recordResync(announced);
-      announced =
-          source.announce(
-              new SchemaChange.Open(table, token, snapshot, cluster.queues().id(), announced));
-      step = Step.OPENING;
+    } else if (isQueuedBy(queued) && !awaitsAnyOf(all)) {
+      reopen(all.stream().filter(each -> each.isQueuedBy(queued)).toList());
     }
     return true;
+  }
+
+  private boolean isQueuedBy(Lsn queued) {
+    return step == Step.SENT
+        && (queued.covers(announced) || cluster.sabotage() == Sabotage.OPEN_BEFORE_ROWS_ARE_SAFE);
+  }
+
+  /** Half of the resyncs wait for the others that are under way, as if they were of one group. */
+  private boolean awaitsAnyOf(Collection<TableResync> all) {
+    return token % 2 == 0 && all.stream().anyMatch(each -> each.step == Step.READING);
+  }
+
+  private void reopen(List<TableResync> group) {
+    world.reachIf(group.size() > 1, Rare.TABLES_REOPENED_TOGETHER);
+    Lsn rowsEnd = group.stream().map(each -> each.announced).reduce(Lsn.ZERO, Lsn::max);
+    cluster.recordResync(rowsEnd);
+    Lsn commit = source.announce(SchemaChange.OpenSeveral.of(group.stream().map(each -> each.open(rowsEnd)).toList()));
+    for (TableResync each : group) {
+      each.announced = commit;
+      each.step = Step.OPENING;
+    }
+  }
+
+  private SchemaChange.Open open(Lsn rowsEnd) {
+    return new SchemaChange.Open(table, token, snapshot, cluster.queues().id(), rowsEnd);
   }
 
   private void takeSnapshot() {

@@ -1,5 +1,6 @@
 package tidemark.node.io.source;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -59,7 +60,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final Session present;
   private final SnapshotWatchdog watchdog;
   private final Duration lockTimeout;
-  private final Map<Integer, Storage> storage = new HashMap<>();
+  private final Map<Integer, Storage> storage = new ConcurrentHashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
   PostgresSnapshot(Scope scope, Database database, Source.Slot slot, ExportedSnapshot export)
@@ -114,17 +115,12 @@ final class PostgresSnapshot implements Source.Snapshot {
     }
   }
 
-  /**
-   * Of one table that is known to be published. It fails unless the table still has the stamp that
-   * it had before it was described.
-   */
+  /** Of no table but those that it is told to {@link #include}. */
   PostgresSnapshot(
       Scope scope,
       Database database,
       Source.Slot slot,
       ExportedSnapshot export,
-      Table table,
-      String stamp,
       Duration lockTimeout)
       throws SQLException {
     this.database = database;
@@ -137,12 +133,24 @@ final class PostgresSnapshot implements Source.Snapshot {
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
-    catalog = Catalog.of(List.of(table));
-    if (!session.texts(STAMP, table.oid()).contains(stamp)
-        || !session.queryBoolean("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
-      throw new TableAlteredException(table);
+    catalog = Catalog.EMPTY;
+    end(session);
+  }
+
+  /** For a table that is known to be published. See {@link TableSnapshot#include}. */
+  void include(Table table, String stamp) throws SQLException {
+    Session session = reader();
+    try {
+      session.execute(export.begin());
+      if (!session.texts(STAMP, table.oid()).contains(stamp)
+          || !session.queryBoolean("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
+        throw new TableAlteredException(table);
+      }
+      storage.put(table.id(), new Storage(PageRanges.of(session, table.oid()), stamp));
+    } catch (SQLException e) {
+      session.connection().abort(Runnable::run);
+      throw e;
     }
-    storage.put(table.id(), new Storage(PageRanges.of(session, table.oid()), stamp));
     end(session);
   }
 

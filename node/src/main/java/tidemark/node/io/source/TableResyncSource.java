@@ -49,24 +49,27 @@ public final class TableResyncSource {
     session.execute("SET plan_cache_mode = force_generic_plan");
   }
 
-  /**
-   * Publishes the closed relation if need be, has it described afresh with all below it, and has
-   * its changes deferred under the token. That last part fails silently if other DDL comes in
-   * between.
-   */
-  public Lsn begin(int relation, long token) throws SQLException {
+  /** Before its resync begins: publishes the closed relation if need be, and makes it readable. */
+  public void prepare(int relation) throws SQLException {
     SourceObjects.prepare(checked(), objectsSchema, relation, true);
     checked().call("SELECT " + objectsSchema + ".grant_reading(?::int4::oid)", relation);
+  }
+
+  /**
+   * Has the relations described afresh with all below them, and has their changes deferred under
+   * their tokens. That last part fails silently for one if other DDL comes in between.
+   */
+  public Lsn begin(Map<Integer, Long> tokens) throws SQLException {
     List<Integer> relations =
         session.list(
-            BELOW.formatted("SELECT ?::int4::oid") + " SELECT oid::int4 FROM below",
+            BELOW.formatted("SELECT unnest(?::int4[])::oid") + " SELECT oid::int4 FROM below",
             row -> row.getInt(1),
-            relation);
+            (Object) tokens.keySet().stream().mapToInt(Integer::intValue).toArray());
     session.execute("SET lock_timeout = '50ms'");
     try {
       SchemaChange.Ddl present =
           catalog.describe(checked(), SchemaChange.Origin.COMPARISON, relations, List.of());
-      return announce(present.beginningResync(relation, token));
+      return announce(present.beginningResyncs(tokens));
     } finally {
       session.execute("SET lock_timeout = 0");
     }
@@ -111,10 +114,10 @@ public final class TableResyncSource {
     return writers;
   }
 
-  /** {@code stamp} is the one that the table had before {@link #begin} described it. */
-  public TableSnapshot snapshot(Scope scope, Table table, String stamp, Duration lockTimeout)
+  
+  public TableSnapshot snapshot(Scope scope, Duration lockTimeout)
       throws SQLException {
-    return new TableSnapshot(scope, database, slot, table, stamp, lockTimeout);
+    return new TableSnapshot(scope, database, slot, lockTimeout);
   }
 
   /** It is above that of every transaction that has written so far. */

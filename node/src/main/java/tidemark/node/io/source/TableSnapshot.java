@@ -9,11 +9,11 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 
 /**
- * One table's rows in an ordinary snapshot, which lasts as long as its scope. Taking it needs no
+ * Some tables' rows in an ordinary snapshot, which lasts as long as its scope. Taking it needs no
  * slot, and waits for no transaction.
  */
 public final class TableSnapshot {
-  private final Table table;
+  
   private final XidSnapshot transactions;
   private final PostgresSnapshot rows;
 
@@ -21,14 +21,12 @@ public final class TableSnapshot {
       Scope scope,
       Database database,
       Source.Slot slot,
-      Table table,
-      String stamp,
       Duration lockTimeout)
       throws SQLException {
-    this.table = table;
+    
     ExportedSnapshot export = ExportedSnapshot.plain(scope, database);
     transactions = XidSnapshot.parse(export.holder().text("SELECT pg_current_snapshot()"));
-    rows = new PostgresSnapshot(scope, database, slot, export, table, stamp, lockTimeout);
+    rows = new PostgresSnapshot(scope, database, slot, export, lockTimeout);
   }
 
   /** The transactions whose changes the rows include. */
@@ -36,11 +34,16 @@ public final class TableSnapshot {
     return transactions;
   }
 
-  public int pieces() {
+  /**
+   * Comes before a table is read, and returns the number of its pieces. It fails unless the table
+   * still has the stamp that it had before it was described.
+   */
+  public int include(Table table, String stamp) throws SQLException {
+    rows.include(table, stamp);
     return rows.pieces(table);
   }
 
-  public void read(int piece, Source.Rows taker) throws IOException, SQLException {
+  public void read(Table table, int piece, Source.Rows taker) throws IOException, SQLException {
     rows.read(table, piece, Source.Snapshot.NO_HORIZON, taker);
   }
 

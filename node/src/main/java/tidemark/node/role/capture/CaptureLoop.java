@@ -347,6 +347,10 @@ final class CaptureLoop {
     holdLifted = capture.catalog().incompleteSince();
   }
 
+  synchronized boolean areQueuesHalfFull() {
+    return capture.areQueuesHalfFull();
+  }
+
   synchronized void withdrawPieces() {
     capture.offered().clear();
   }

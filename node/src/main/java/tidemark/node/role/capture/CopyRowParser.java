@@ -21,8 +21,7 @@ import tidemark.node.io.source.Source;
 
 /** Takes rows in {@code COPY} text format, and passes them on as tuples, some at a time. */
 final class CopyRowParser implements Source.Rows {
-  /** What a tuple takes on the heap beside its bytes, roughly. */
-  private static final int ROW_OVERHEAD_BYTES = 64;
+  
 
   private static final long LARGEST_UNFRAGMENTED_BYTES =
       RowLimits.largestUnfragmentedBytes(Runtime.getRuntime().maxMemory());
@@ -69,7 +68,7 @@ final class CopyRowParser implements Source.Rows {
       }
     }
     rows.add(row);
-    heldBytes += row.sizeBytes() + row.largeBytes() + ROW_OVERHEAD_BYTES;
+    heldBytes += row.sizeBytes() + row.largeBytes() + ResyncPiece.ROW_OVERHEAD_BYTES;
     if (heldBytes >= pieceBytes) {
       finish();
     }

@@ -56,8 +56,8 @@ final class ResyncRecord {
     throw replacement.because("the queues' data is older than a resync");
   }
 
-  /** Records that a resync's rows are safe, and returns the message that may now end it. */
-  SchemaChange.Open end(int table, long token, XidSnapshot snapshot, Lsn rowsEnd)
+  /** Records that resyncs' rows up to this LSN are safe, and returns the id of their queues. */
+  long markSafe(Lsn rowsEnd)
       throws IOException, InterruptedException {
     ResyncedRows next = stored.with(rowsEnd);
     try {
@@ -68,6 +68,6 @@ final class ResyncRecord {
       throw new IOException("cannot record the end of a resync: " + e.getMessage(), e);
     }
     stored = next;
-    return new SchemaChange.Open(table, token, snapshot, next.queues(), rowsEnd);
+    return next.queues();
   }
 }

@@ -26,8 +26,8 @@ import tidemark.node.io.source.WriterWait;
 
 /**
  * The state machine that resyncs and reopens one closed table. No step blocks: {@link
- * TableResyncScheduler} calls {@link #advance} on every closed table in turn, and only the rows are
- * read on a separate thread.
+ * TableResyncScheduler} calls {@link #advance} on every closed table in turn, and takes those that
+ * can begin, be read or reopen through that step together.
  */
 final class TableResync {
   private static final Logger LOG = LoggerFactory.getLogger(TableResyncScheduler.class);
@@ -40,6 +40,11 @@ final class TableResync {
   private static final Duration SHORT_BACKOFF = Duration.ofSeconds(1);
 
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(20);
+
+  /** How long a table whose rows are sent waits for the rest of its group. */
+  private static final Duration WAIT_FOR_GROUP = Duration.ofSeconds(2);
+
+  private static final TableResyncSource.Storage NO_STORAGE = new TableResyncSource.Storage(0, "");
 
   enum Step {
     /** The last try has failed. */
@@ -78,19 +83,20 @@ final class TableResync {
   /** When any of this changes, the cause of a failure may be gone. */
   private record Situation(Optional<Table> table, ClosureReason.Cause cause, String detail) {}
 
-  private record Sent(XidSnapshot snapshot, Lsn lastPiece) {}
+  
 
   private final int relation;
   private Step step = Step.AWAITING_EARLIER_WRITERS;
   private WriterWait writers = new WriterWait();
   private String name = "";
   private Optional<Situation> situation = Optional.empty();
-  private Optional<TableResyncSource.Storage> storage = Optional.empty();
+  private TableResyncSource.Storage storage = NO_STORAGE;
   private Optional<TableResyncWorker> resyncWorker = Optional.empty();
   private Optional<TableTransfer> transfer = Optional.empty();
-  private CompletableFuture<Sent> sent = new CompletableFuture<>();
+  
   private long token;
   private long begunNanos;
+ private long sentNanos;
 
   /** Capture's catalog says nothing about this try until capture has read this far. */
   private Lsn announced = Lsn.ZERO;
@@ -148,7 +154,7 @@ final class TableResync {
   void restart() {
     step = Step.AWAITING_EARLIER_WRITERS;
     writers = new WriterWait();
-    storage = Optional.empty();
+    storage = NO_STORAGE;
     resyncWorker = Optional.empty();
   }
 
@@ -158,97 +164,125 @@ final class TableResync {
       if (isDueWithin(Duration.ZERO)) {
         restart();
       }
-    } else if (step == Step.AWAITING_TURN) {
-      begin(context);
     } else if (step == Step.READING) {
       collect(context);
-    } else if (step != Step.AWAITING_EARLIER_WRITERS
-        && context.captureLoop().read().covers(announced)) {
-      proceed(context);
+    } else if (step.compareTo(Step.AWAITING_TURN) > 0
+        && context.captureLoop().read().covers(announced)
+        && !context.captureLoop().catalog().isResyncing(relation, token)) {
+      backOff("", SHORT_BACKOFF);
     }
   }
 
-  private void begin(Context context) throws SQLException {
-    if (resyncWorker.filter(TableResyncWorker::isFull).isPresent()) {
-      return;
+  /** If it is this table's turn, chooses its {@link #token}, which the caller has to announce. */
+  boolean prepareToBegin(Context context) throws SQLException {
+    if (step != Step.AWAITING_TURN || resyncWorker.filter(TableResyncWorker::isFull).isPresent()) {
+      return false;
     }
     try {
-      storage = context.source().storageOf(relation);
+      storage = context.source().storageOf(relation).orElse(NO_STORAGE);
       resyncWorker =
-          Optional.of(
-              storage.filter(TableResyncWorker::isLarge).isPresent()
-                  ? context.large()
-                  : context.small());
-      if (!resyncWorker.get().isFull()) {
-        token = 1 + (RANDOM.nextLong() >>> 2);
-        begunNanos = System.nanoTime();
-        context.source().recordNames(context.captureLoop().catalog(), relation);
-        announced = context.source().begin(relation, token);
-        step = Step.AWAITING_WRITERS;
-        writers = new WriterWait();
-        resyncWorker.get().admit();
+          Optional.of(TableResyncWorker.isLarge(storage) ? context.large() : context.small());
+      if (resyncWorker.get().isFull()) {
+        return false;
       }
+      token = 1 + (RANDOM.nextLong() >>> 2);
+      begunNanos = System.nanoTime();
+      context.source().recordNames(context.captureLoop().catalog(), relation);
+      context.source().prepare(relation);
+      resyncWorker.get().admit(storage.bytes());
+      return true;
     } catch (SQLException e) {
-      if (Database.isUnavailable(e)) {
-        throw e;
-      }
-      failed(context, e);
+      failedToBegin(context, e);
+      return false;
     }
   }
 
-  private void proceed(Context context) throws IOException, SQLException, InterruptedException {
-    Catalog catalog = context.captureLoop().catalog();
-    if (!catalog.isResyncing(relation, token)) {
-      backOff("", SHORT_BACKOFF);
-    } else if (step == Step.READY && !resyncWorker.orElseThrow().isReading()) {
-      read(context, catalog.table(relation).orElseThrow());
-    } else if (step == Step.SENT
-        && context.captureLoop().lowestWatermark().lsn().covers(announced)) {
-      announced =
-          context
-              .source()
-              .announce(
-                  context.resyncRecord().end(relation, token, sent.join().snapshot(), announced));
-      step = Step.OPENING;
-      LOG.info(
-          "resynced {} rows of {} in {} ms",
-          transfer.orElseThrow().rows(),
-          name,
-          Duration.ofNanos(System.nanoTime() - begunNanos).toMillis());
-    }
+  long token() {
+    return token;
   }
 
-  private void read(Context context, Table table) throws SQLException {
-    TableResyncWorker reader = resyncWorker.orElseThrow();
-    TableTransfer rows = new TableTransfer(context.captureLoop(), reader.session(), table, token);
-    String stamp = storage.map(TableResyncSource.Storage::stamp).orElse("");
-    transfer = Optional.of(rows);
+  long tableBytes() {
+    return storage.bytes();
+  }
+
+  boolean hasFailedBefore() {
+    return !failure.isEmpty();
+  }
+
+  void begun(Lsn commit) {
+    announced = commit;
+    step = Step.AWAITING_WRITERS;
+    writers = new WriterWait();
+  }
+
+  void failedToBegin(Context context, SQLException cause) throws SQLException {
+    if (Database.isUnavailable(cause)) {
+      throw cause;
+    }
+    failed(context, cause);
+  }
+
+  /** Whether this resync has begun, and needs only that worker to send its rows. */
+  boolean waitsFor(TableResyncWorker other) {
+    return step == Step.READY && resyncWorker.equals(Optional.of(other));
+  }
+
+  /** {@code catalog} is the one that capture had once it had read so far, or a later one. */
+  boolean hasTokenIn(Catalog catalog, Lsn read) {
+    return read.covers(announced) && catalog.isResyncing(relation, token);
+  }
+
+  /** The caller has to give the transfer to the table's worker. */
+  TableTransfer beginReading(Catalog catalog) {
+    transfer = Optional.of(new TableTransfer(catalog.table(relation).orElseThrow(), token, storage));
     step = Step.READING;
-    sent =
-        reader.read(
-            scope -> {
-              TableSnapshot snapshot =
-                  context.source().snapshot(scope, table, stamp, reader.lockTimeout());
-              LOG.info(
-                  "resyncing table {}, as of transaction {}",
-                  table.qualifiedName(),
-                  Integer.toUnsignedString(snapshot.transactions().xmax()));
-              return new Sent(snapshot.transactions(), rows.run(snapshot));
-            });
+    return transfer.get();
+  }
+
+  /** Whether queues that are durable up to this LSN have all its rows. */
+  boolean isQueuedBy(Lsn queued) {
+    return step == Step.SENT && queued.covers(announced);
+  }
+
+  /** Each commit that reopens tables stops all workers, so a group's tables try to share one. */
+  boolean awaitsItsGroup() {
+    return resyncWorker.orElseThrow().reading().contains(transfer.orElseThrow())
+        && System.nanoTime() - sentNanos < WAIT_FOR_GROUP.toNanos();
+  }
+
+  Lsn rowsEnd() {
+    return announced;
+  }
+
+  SchemaChange.Open open(long queues, Lsn rowsEnd) {
+    return new SchemaChange.Open(
+        relation, token, transfer.orElseThrow().outcome().join().snapshot(), queues, rowsEnd);
+  }
+
+  void opening(Lsn commit) {
+    announced = commit;
+    step = Step.OPENING;
+    LOG.info(
+        "resynced {} rows of {} in {} ms",
+        transfer.orElseThrow().rows(),
+        name,
+        Duration.ofNanos(System.nanoTime() - begunNanos).toMillis());
   }
 
   private void collect(Context context) throws IOException, SQLException, InterruptedException {
+    CompletableFuture<TableTransfer.Sent> sent = transfer.orElseThrow().outcome();
     if (!sent.isDone()) {
       return;
     }
     try {
       announced = announced.max(sent.get().lastPiece());
+      sentNanos = System.nanoTime();
       context.captureLoop().liftHold(); // An empty table has sent no piece.
       step = Step.SENT;
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof TableTransfer.OvertakenException) {
+      if (e.getCause() instanceof PieceSender.OvertakenException) {
         backOff("", SHORT_BACKOFF);
-      } else if (e.getCause() instanceof TableTransfer.StalledException stalled) {
+      } else if (e.getCause() instanceof PieceSender.StalledException stalled) {
         stopDeferring(context);
         backoff = LONGEST_BACKOFF;
         backOff(
@@ -322,14 +356,6 @@ final class TableResync {
     if (!reason.isEmpty() && longest.equals(LONGEST_BACKOFF)) {
       FAILURES.warn(name + " stays closed to readers: " + reason);
     }
-  }
-
-  /**
-   * Whether this resync has begun on that worker, and needs only the worker to finish sending its
-   * rows.
-   */
-  boolean occupies(TableResyncWorker other) {
-    return resyncWorker.equals(Optional.of(other)) && (step == Step.READY || step == Step.READING);
   }
 
   /** What an operator should know about it now. Empty if that is nothing. */

@@ -1,5 +1,12 @@
 package tidemark.node.role.capture;
 
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.config.Config;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -28,17 +35,23 @@ import tidemark.node.io.source.WriterWait;
  * no longer be lost. Until then nothing else depends on this capture attempt: the next one starts
  * over with a new token.
  *
- * <p>Each table goes through these steps independently, as a {@link TableResync}.
+ * <p>Each table goes through these steps independently, as a {@link TableResync}. Tables that are at the same
+ * step share its logical message or its snapshot.
  */
 final class TableResyncScheduler {
   private static final long SHORTEST_POLL_MILLIS = 2;
   private static final long LONGEST_POLL_MILLIS = 100;
   private static final int NOTES_SHOWN = 10;
 
+  /** Starting over costs little, so a small table that is locked makes room for the next at once. */
+  private static final Duration SMALL_LOCK_TIMEOUT = Duration.ofMillis(200);
+
+  private static final Duration LARGE_LOCK_TIMEOUT = Duration.ofSeconds(30);
+
   /** The connections to the source are closed when nothing is due for this long. */
   private static final Duration IDLE = Duration.ofSeconds(2);
 
-  private final Source source;
+  private final Config config;
   private final Source.Slot slot;
   private final ResyncRecord resyncRecord;
   private final CaptureLoop captureLoop;
@@ -47,12 +60,11 @@ final class TableResyncScheduler {
   private Catalog observed = Catalog.EMPTY;
 
   TableResyncScheduler(
-      Source source,
-      Source.Slot slot,
+      Config config, Source.Slot slot,
       ResyncRecord resyncRecord,
       CaptureLoop captureLoop,
       CaptureWarnings warnings) {
-    this.source = source;
+    this.config = config;
     this.slot = slot;
     this.resyncRecord = resyncRecord;
     this.captureLoop = captureLoop;
@@ -75,26 +87,90 @@ final class TableResyncScheduler {
   }
 
   private void work(Scope scope) throws Exception {
-    TableResyncSource resyncSource = source.tableResyncSource(scope, slot).orElseThrow();
-    TableResyncWorker small = TableResyncWorker.forSmallTables(scope, source, slot);
-    TableResyncWorker large = TableResyncWorker.forLargeTables(scope, source, slot);
+    TableResyncSource resyncSource = Source.of(config).tableResyncSource(scope, slot).orElseThrow();
+    TableResync.Context context =
+        new TableResync.Context(
+            resyncSource,
+            captureLoop,
+            resyncRecord,
+            new TableResyncWorker(scope, config, slot, captureLoop, SMALL_LOCK_TIMEOUT),
+            new TableResyncWorker(scope, config, slot, captureLoop, LARGE_LOCK_TIMEOUT));
     for (long poll = SHORTEST_POLL_MILLIS; hasWork(); Thread.sleep(poll)) {
       List<TableResync.Step> before = steps();
       lookAtWriters(resyncSource);
-      for (TableResyncWorker resyncWorker : List.of(small, large)) {
-        resyncWorker.recount(
-            closed.values().stream().filter(table -> table.occupies(resyncWorker)).count());
-      }
-      TableResync.Context context =
-          new TableResync.Context(resyncSource, captureLoop, resyncRecord, small, large);
       for (TableResync table : closed.values()) {
         table.advance(context);
       }
+      read(context.small());
+      read(context.large());
+      begin(context);
+      reopen(resyncSource);
       poll =
           steps().equals(before)
               ? Math.min(LONGEST_POLL_MILLIS, poll + 1 + poll / 4)
               : SHORTEST_POLL_MILLIS;
     }
+  }
+
+  private void begin(TableResync.Context context) throws SQLException {
+    for (TableResyncWorker worker : List.of(context.small(), context.large())) {
+      worker.recount(those(table -> table.waitsFor(worker)).stream().map(TableResync::tableBytes).toList());
+    }
+    List<TableResync> group = new ArrayList<>();
+    for (TableResync table : closed.values()) {
+      if (group.size() < TableResyncWorker.MOST_TABLES && table.prepareToBegin(context)) {
+        group.add(table);
+      }
+    }
+    if (!group.isEmpty()) {
+      begin(context, group);
+    }
+  }
+
+  /** A group that fails is halved, until the table that is the cause is alone. */
+  private static void begin(TableResync.Context context, List<TableResync> group) throws SQLException {
+    Map<Integer, Long> tokens = new LinkedHashMap<>();
+    group.forEach(table -> tokens.put(table.relation(), table.token()));
+    try {
+      Lsn commit = context.source().begin(tokens);
+      group.forEach(table -> table.begun(commit));
+    } catch (SQLException e) {
+      if (group.size() == 1 || Database.isUnavailable(e)) {
+        group.get(0).failedToBegin(context, e);
+      } else {
+        begin(context, group.subList(0, group.size() / 2));
+        begin(context, group.subList(group.size() / 2, group.size()));
+      }
+    }
+  }
+
+  private void read(TableResyncWorker worker) throws SQLException {
+    Lsn read = captureLoop.read();
+    Catalog catalog = captureLoop.catalog();
+    List<TableResync> group = those(table -> table.waitsFor(worker) && table.hasTokenIn(catalog, read));
+    if (!group.isEmpty() && worker.reading().isEmpty()) {
+      worker.read(
+          group.stream().map(table -> table.beginReading(catalog)).toList(),
+          group.stream().anyMatch(TableResync::hasFailedBefore));
+    }
+  }
+
+  private void reopen(TableResyncSource resyncSource) throws IOException, SQLException, InterruptedException {
+    Lsn queued = captureLoop.lowestWatermark().lsn();
+    List<TableResync> group = those(table -> table.isQueuedBy(queued));
+    if (!group.stream().allMatch(TableResync::awaitsItsGroup)) {
+      Lsn rowsEnd = group.stream().map(TableResync::rowsEnd).reduce(Lsn.ZERO, Lsn::max);
+      long queues = resyncRecord.markSafe(rowsEnd);
+      Lsn commit =
+          resyncSource.announce(
+              SchemaChange.OpenSeveral.of(group.stream().map(table -> table.open(queues, rowsEnd)).toList()));
+      group.forEach(table -> table.opening(commit));
+    }
+  }
+
+  /** At most as many as a group may have. */
+  private List<TableResync> those(Predicate<TableResync> wanted) {
+    return closed.values().stream().filter(wanted).limit(TableResyncWorker.MOST_TABLES).toList();
   }
 
   /** Also brings the list of closed tables, and the notes about them, up to date. */

@@ -1,103 +1,124 @@
 package tidemark.node.role.capture;
 
+import tidemark.node.base.config.Site;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
+import tidemark.node.io.source.TableSnapshot;
 
 /**
- * Reads closed tables one after another. Small and large tables have a worker each, so that a
- * resync that takes an hour keeps no small table closed.
+ * Reads closed tables, one group after another. A group shares a snapshot and its connections.
+ * Small and large tables have a worker each, so that a resync that takes an hour keeps no small
+ * table closed.
  */
 final class TableResyncWorker {
+  /** So many tables fit into one transaction of a replica with default settings. */
+  static final int MOST_TABLES = 32;
+
   private static final long SMALL_BYTES = 8 << 20;
 
-  /** The snapshot, and all else that is in the scope, ends when this returns. */
-  interface Reading<T> {
-    T run(Scope scope) throws Exception;
-  }
+  /** No further resync begins behind this much, since its changes would pile up on the replica. */
+  private static final long MOST_BYTES = 1 << 30;
+
+  /** So many connections read faster than the queues take their rows. */
+  private static final int READERS = 3;
 
   private final Scope scope;
-  private final Source source;
+  private final Config config;
   private final Source.Slot slot;
-  private final int capacity;
+  private final CaptureLoop captureLoop;
   private final Duration lockTimeout;
   private Optional<TableResyncSource> session = Optional.empty();
-  private CompletableFuture<?> reading = CompletableFuture.completedFuture("nothing");
-  private long occupants;
+  private volatile List<TableTransfer> reading = List.of();
+  private int waitingTables;
+  private long unsentBytes;
 
-  private TableResyncWorker(
-      Scope scope, Source source, Source.Slot slot, int capacity, Duration lockTimeout) {
+  TableResyncWorker(
+      Scope scope, Config config, Source.Slot slot, CaptureLoop captureLoop, Duration lockTimeout) {
     this.scope = scope;
-    this.source = source;
+    this.config = config;
     this.slot = slot;
-    this.capacity = capacity;
+    this.captureLoop = captureLoop;
     this.lockTimeout = lockTimeout;
-  }
-
-  /** Starting over costs little, so a table that is locked makes room for the next at once. */
-  static TableResyncWorker forSmallTables(Scope scope, Source source, Source.Slot slot) {
-    return new TableResyncWorker(scope, source, slot, 8, Duration.ofMillis(200));
-  }
-
-  static TableResyncWorker forLargeTables(Scope scope, Source source, Source.Slot slot) {
-    return new TableResyncWorker(scope, source, slot, 1, Duration.ofSeconds(30));
   }
 
   static boolean isLarge(TableResyncSource.Storage table) {
     return table.bytes() > SMALL_BYTES;
   }
 
-  /** Sets the number of resyncs that have begun here and are waiting only for this worker. */
-  void recount(long count) {
-    occupants = count;
+  /** Takes the sizes of the tables whose resync has begun, and waits only for this worker. */
+  void recount(List<Long> waiting) {
+    waitingTables = 0;
+    unsentBytes =
+        reading.stream()
+            .filter(table -> !table.outcome().isDone())
+            .mapToLong(TableTransfer::tableBytes)
+            .sum();
+    waiting.forEach(this::admit);
   }
 
-  void admit() {
-    occupants++;
+  void admit(long tableBytes) {
+    waitingTables++;
+    unsentBytes += tableBytes;
   }
 
   boolean isFull() {
-    return occupants >= capacity;
+    return waitingTables >= MOST_TABLES || unsentBytes >= MOST_BYTES;
   }
 
-  boolean isReading() {
-    return !reading.isDone();
+  /** The group that it is reading; empty if it is free. */
+  List<TableTransfer> reading() {
+    return reading;
   }
 
-  Duration lockTimeout() {
-    return lockTimeout;
-  }
-
-  /** The session on which this worker's reader announces its pieces. */
-  TableResyncSource session() throws SQLException {
+  /** {@code sparingly} takes one connection, in case the source had no more at the last try. */
+  void read(List<TableTransfer> group, boolean sparingly) throws SQLException {
     if (session.isEmpty()) {
-      session = source.tableResyncSource(scope, slot);
+      session = Source.of(config).tableResyncSource(scope, slot);
     }
-    return session.orElseThrow();
-  }
-
-  <T> CompletableFuture<T> read(Reading<T> work) {
-    CompletableFuture<T> outcome = new CompletableFuture<>();
-    reading = outcome;
+    TableResyncSource source = session.orElseThrow();
+    List<TableTransfer> sorted = group.stream().sorted(Comparator.comparingLong(TableTransfer::tableBytes)).toList();
+ reading = sorted;
     scope.spawn(
         "recopy",
         () -> {
-          AtomicReference<T> result = new AtomicReference<>();
           try (Scope own = new Scope()) {
-            own.runInterruptibly("recopy", () -> result.set(work.run(own)));
-          } catch (InterruptedException e) {
-            throw e;
-          } catch (Exception e) {
-            outcome.completeExceptionally(e);
-            return;
+            try {
+              own.runInterruptibly("recopy", () -> send(own, source, sorted, sparingly ? 1 : READERS));
+            } catch (InterruptedException e) {
+              throw e;
+            } catch (Exception e) {
+              // Before the scope ends its readers, whose failures would hide the cause.
+              group.forEach(table -> table.outcome().completeExceptionally(e));
+            }
           }
-          outcome.complete(result.get());
+          reading = List.of();
         });
-    return outcome;
+  }
+
+  private void send(Scope own, TableResyncSource source, List<TableTransfer> group, int readers) throws Exception {
+    TableSnapshot snapshot = source.snapshot(own, lockTimeout);
+    runAll(own, readers, group.stream().map(table -> table.joining(snapshot)).toList());
+    PieceSender sender =
+        new PieceSender(
+            captureLoop,
+            source,
+            snapshot,
+            config.sites());
+    runAll(
+        own,
+        readers,
+        group.stream().flatMap(table -> table.readings(snapshot, sender).stream()).toList());
+  }
+
+  private static void runAll(Scope scope, int readers, List<Task> tasks) throws Exception {
+    scope.runAll("recopy", Math.min(readers, tasks.size()), tasks);
   }
 }

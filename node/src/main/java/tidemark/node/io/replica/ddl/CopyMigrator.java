@@ -1,5 +1,7 @@
 package tidemark.node.io.replica.ddl;
 
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.base.postgres.PageRanges;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -370,11 +372,12 @@ public final class CopyMigrator {
   }
 
   /** A stand-in is never altered, but made anew. */
-  private Set<Integer> emptied(Request request, ReducedCatalog target, Catalog held) {
+  private Set<Integer> emptied(Request request, ReducedCatalog target, Catalog held) throws SQLException {
     Map<Integer, Table> old = before.catalog().tablesById();
     Map<Integer, Table> tables = held.tablesById();
     Set<Integer> wereReduced = present.reductions().keySet();
     Set<Integer> emptied = new HashSet<>(request.outcome().emptied());
+    emptied.removeAll(unwritten(emptied, target.source(), held));
     emptied.addAll(request.released());
     for (int id : target.reductions().keySet()) {
       if (tables.containsKey(id)
@@ -385,6 +388,24 @@ public final class CopyMigrator {
     emptied.retainAll(tables.keySet());
     emptied.removeAll(target.outdated());
     return emptied;
+  }
+
+  /** The tables whose resync begins in storage that has had no row since they were closed. */
+  private Set<Integer> unwritten(Set<Integer> emptied, Catalog source, Catalog held) throws SQLException {
+    Set<Integer> unwritten = new HashSet<>();
+    for (int id : emptied) {
+      if (quarantined.isEmpty()
+          && before.catalog().isStale(id)
+          && source.closed().containsKey(id)
+          && !source.isStale(id)
+          && held.types().equals(before.catalog().types())
+          && held.table(id).isPresent()
+          && held.table(id).equals(before.catalog().table(id))
+          && PageRanges.countOf(session, new TableLayout(held.table(id).get()).current()) == 0) {
+        unwritten.add(id);
+      }
+    }
+    return unwritten;
   }
 
   private void show(Lsn commit) throws SQLException {

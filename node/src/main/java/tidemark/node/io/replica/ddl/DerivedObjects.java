@@ -25,6 +25,9 @@ final class DerivedObjects {
   private final Set<Integer> lackingRoutines = new HashSet<>();
   private final Set<Integer> lackingIndexes = new HashSet<>();
 
+  /** The tables whose resync ends here, and has held the sites that wait for closed tables. */
+  private final Set<Integer> awaited = new HashSet<>();
+
   /** For a change that has dropped the routines of the changed tables. */
   void addRoutines(CatalogDiff diff) {
     lackingRoutines.addAll(diff.tables());
@@ -35,8 +38,15 @@ final class DerivedObjects {
     addRoutines(diff);
     Map<Integer, Table> before = diff.before().tablesById();
     for (Table table : diff.after().tables()) {
+      boolean reopens =
+          diff.before().closed().containsKey(table.id())
+              && !diff.before().isStale(table.id())
+              && !diff.after().closed().containsKey(table.id());
+      if (reopens && diff.before().holdsSitesFor(table.id())) {
+        awaited.add(table.id());
+      }
       if (!table.indexes().isEmpty()
-          && (diff.renewed().contains(table.id())
+          && (reopens || diff.renewed().contains(table.id())
               || !before.containsKey(table.id())
               || !before.get(table.id()).indexes().equals(table.indexes()))) {
         lackingIndexes.add(table.id());
@@ -44,20 +54,35 @@ final class DerivedObjects {
     }
   }
 
-  /** The storage is that of this catalog. Large tables are left to the {@link IndexBuilder}. */
+  /** The storage is that of this catalog. */
   void create(Session session, Catalog catalog) throws SQLException {
     List<String> routines = new ArrayList<>();
     for (Table table : catalog.tables()) {
       if (lackingRoutines.contains(table.id())) {
         routines.add(new TableLayout(table).routines().create());
       }
-      if (lackingIndexes.contains(table.id())
-          && StorageMigration.isWithin(session, new TableLayout(table), INDEXED_AT_ONCE_BYTES)) {
-        new SecondaryIndexes(session, table).createMissing();
+      if (lackingIndexes.contains(table.id())) {
+        createIndexes(session, catalog, table);
       }
     }
     if (!routines.isEmpty()) {
       session.execute(String.join("", routines));
     }
   }
+
+  /**
+   * A site that waits for a resync anyway builds the indexes at its end, which is several times
+   * quicker than keeping them up meanwhile. Other large tables are left to the {@link IndexBuilder}.
+   */
+  private void createIndexes(Session session, Catalog catalog, Table table) throws SQLException {
+    ViewDeferral site = new ViewDeferral(session, false);
+    if (awaited.contains(table.id()) && site.siteWaits()) {
+      new SecondaryIndexes(session, table).createAfterLoad();
+    } else if (!(catalog.holdsSitesFor(table.id()) && site.siteWaits())
+        && StorageMigration.isWithin(session, new TableLayout(table), INDEXED_AT_ONCE_BYTES)) {
+      new SecondaryIndexes(session, table).createMissing();
+    }
+  }
+
+  
 }

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.ddl;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
@@ -49,7 +50,8 @@ public final class IndexBuilder {
       followCatalog();
       followExtensions();
       boolean settled = true;
-      for (int id : List.copyOf(due)) {
+      // A closed table gets its indexes at a barrier, and stays due until it has reopened.
+      for (int id : List.copyOf(Sets.difference(due, catalog.closed().keySet()))) {
         due.remove(id);
         if (tables.containsKey(id) && !reconcile(tables.get(id))) {
           due.add(id);
@@ -76,7 +78,7 @@ public final class IndexBuilder {
 
   private boolean isCurrent(Table table) throws SQLException {
     followCatalog();
-    return table.equals(tables.get(table.id()));
+    return table.equals(tables.get(table.id())) && !catalog.closed().containsKey(table.id());
   }
 
   /** An index that was left out may have needed an extension, which comes with its commit. */
@@ -94,7 +96,7 @@ public final class IndexBuilder {
       return;
     }
     for (Table table : latest.get().catalog().tables()) {
-      if (!table.equals(tables.get(table.id()))) {
+      if (!table.equals(tables.get(table.id())) || catalog.closed().containsKey(table.id())) {
         due.add(table.id());
       }
     }

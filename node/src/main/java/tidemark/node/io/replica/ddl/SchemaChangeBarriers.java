@@ -298,7 +298,7 @@ public final class SchemaChangeBarriers {
     } catch (SQLException e) {
       throw explain(session, e, migrator.attempted());
     }
-    if (schemaChange instanceof SchemaChange.Open
+    if (!schemaChange.opens().isEmpty()
         && !new CatalogVersions(session).latest().source().isResyncingAny()) {
       session.execute(FragmentTable.DELETE_UNSPENT);
     }

@@ -61,6 +61,14 @@ public final class SecondaryIndexes {
     }
   }
 
+  /** The same for a table of any size. No lock is waited for once the work has begun. */
+  public void createAfterLoad() throws SQLException {
+    session.execute(
+        "LOCK %s, %s IN SHARE MODE; SET LOCAL maintenance_work_mem = '256MB'; SET LOCAL max_parallel_maintenance_workers = 7"
+            .formatted(layout.current(), layout.undo()));
+    createMissing();
+  }
+
   /**
    * Outside any transaction. It waits for old readers, and holds up no one. Returns false if it has
    * to be called again later, as when a schema change has overtaken it.
