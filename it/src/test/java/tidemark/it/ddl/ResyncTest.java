@@ -1,5 +1,6 @@
 package tidemark.it.ddl;
 
+import tidemark.it.fixture.OpenTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.ddl.AuditedTransfers.AUDITS;
 import static tidemark.it.ddl.AuditedTransfers.SCHEMA;
@@ -156,6 +157,43 @@ class ResyncTest {
         finish(replication.cluster().command("resync", "unreadable"), 0);
         replication.awaitOpen();
         onAnotherTable.execute("COMMIT");
+        replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void partitionsAreResyncedInGroupsAndReopenWithTheirIndexes() throws SQLException {
+    try (Postgres server = Site.smallServer();
+        Postgres other = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE p (k int PRIMARY KEY, v int) PARTITION BY HASH (k); CREATE INDEX ON p (v)",
+          "DO $$ BEGIN FOR n IN 0..39 LOOP EXECUTE format('CREATE TABLE p%s PARTITION OF p"
+              + " FOR VALUES WITH (MODULUS 40, REMAINDER %1$s)', n); END LOOP; END $$",
+          "INSERT INTO p SELECT k, k FROM generate_series(1, 4000) k");
+      Database replica = other.createDatabase("replica");
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        // No index is built in the background while this snapshot lasts.
+        try (OpenTransaction report =
+            OpenTransaction.on(replica, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")) {
+          source.execute("ALTER TABLE p ALTER v TYPE int8 USING v + 1");
+          eventually(
+              () -> {
+                source.execute("UPDATE p SET v = v + 1 WHERE k <= 200");
+                assertThat(replication.run().log().lines().filter(line -> line.contains("INFO: resynced ")))
+                    .hasSizeGreaterThanOrEqualTo(40);
+              });
+          replication.awaitOpen();
+          assertThat(
+                  replica.value(
+                      "SELECT count(*) FROM pg_index WHERE indisvalid AND NOT indisunique"
+                          + " AND indrelid::regclass::text ~ '^tidemark_data.current_p'"))
+              .isEqualTo("40");
+          report.execute("COMMIT");
+        }
         replication.assertSame();
       }
     }
