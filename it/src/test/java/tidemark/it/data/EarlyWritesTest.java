@@ -1,5 +1,6 @@
 package tidemark.it.data;
 
+import tidemark.lab.rig.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Copies.awaitWrittenEarly;
 import static tidemark.it.fixture.Copies.currentTable;
@@ -63,14 +64,18 @@ class EarlyWritesTest {
     void on(Rig rig) throws SQLException;
   }
 
+  private static LocalCluster.Builder planned(LocalCluster.Builder cluster) {
+    return cluster.channels(4).plan(Map.of("public.big", "0-3", "public.log", "0")).set("apply.retention", "3s");
+  }
+
   private static void play(Pairing pairing, Play play) throws SQLException {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
-      Map<String, String> plan = Map.of("public.big", "0-3", "public.log", "0");
+      
       try (Pairing.Running running =
           pairing.start(
-              source, cluster -> cluster.channels(4).plan(plan).set("apply.retention", "3s"))) {
+              source, EarlyWritesTest::planned)) {
         running.replication().catchUp();
         Rig rig = new Rig(running.replication(), running.copies());
         play.on(rig);
@@ -179,6 +184,44 @@ class EarlyWritesTest {
             rig.replication().assertSameAfter("UPDATE big SET v = v + 1 WHERE k < 50");
           }
         });
+  }
+
+  @SideBySide
+  @Test
+  void aPreparedTransactionEndsEitherWayUnderAPlainRole() throws SQLException {
+    try (Postgres server = Postgres.start(Map.of("max_prepared_transactions", "1"));
+        Postgres other = Servers.small(Postgres.Version.DEFAULT)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      Database replica = other.createDatabase("replica");
+      replica.execute("CREATE ROLE keeper LOGIN IN ROLE pg_signal_backend; ALTER DATABASE replica OWNER TO keeper");
+      String uri = replica.uri().replace("postgres@", "keeper@");
+      try (Replication replication =
+          Replication.between(
+              source, replica, cluster -> planned(cluster).set("replica", uri).accept("plain-role"))) {
+        replication.catchUp();
+        Rig rig = new Rig(replication, List.of(replica));
+        try (OpenTransaction open = rig.begin("BEGIN; UPDATE big SET v = -v")) {
+          open.execute("PREPARE TRANSACTION 'kept'");
+        }
+        replication.assertSameAfter("INSERT INTO other VALUES (1)");
+        replication.assertSameAfter("COMMIT PREPARED 'kept'");
+
+        try (OpenTransaction open = rig.begin(UPDATE)) {
+          open.execute("PREPARE TRANSACTION 'undone'");
+        }
+        replication.assertSameAfter("INSERT INTO other VALUES (2)");
+        assertThat(refusal(replica, "SELECT FROM big WHERE 100 / v > 0")).isEmpty();
+        // The expression fails on the rows that are yet to be revoked.
+        source.execute("ROLLBACK PREPARED 'undone'", "CREATE INDEX ON big ((100 / v))");
+        replication.awaitRows(
+            replica,
+            "SELECT indisvalid FROM pg_index WHERE indexprs IS NOT NULL AND indrelid = '%s'::regclass"
+                .formatted(currentTable(replica, "big")),
+            "t");
+        rig.assertNoTrace();
+      }
+    }
   }
 
   /** An upgrade leaves such a view if the server refuses to replace it. */

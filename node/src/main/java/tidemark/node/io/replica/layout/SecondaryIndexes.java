@@ -25,12 +25,15 @@ public final class SecondaryIndexes {
   /** The index's expression fails on it, or it is too long. */
   private static final String UNFIT_VALUE = "22...|54000";
 
+  private static final String HAS_UNCOMMITTED_ROWS =
+      "SELECT true FROM tidemark_data.tag_range WHERE state <> 'COMMITTED' AND ? = ANY (tables) LIMIT 1";
+
   private record Built(String name, String definition, boolean valid) {}
 
   private enum Outcome {
     BUILT,
     LEFT_OUT,
-    /** An old version, which the source no longer has, does not fit. It is collected in time. */
+    /** An old or rolled-back version, which the source lacks, does not fit. It goes in time. */
     TOO_EARLY,
     /** The table's definition has changed meanwhile, so the failure says nothing of the index. */
     OUTDATED
@@ -191,13 +194,14 @@ public final class SecondaryIndexes {
 
   private Outcome create(String how, String storage, String definition, DefinitionCheck check)
       throws SQLException {
+    boolean hasOtherRows =
+        storage.equals(layout.undo()) || session.queryBoolean(HAS_UNCOMMITTED_ROWS, layout.table().id());
     try {
       session.execute(TrustedNames.in(definition));
       session.execute(layout.indexes().on(how, storage, definition));
       return Outcome.BUILT;
     } catch (SQLException e) {
-      if (storage.equals(layout.undo())
-          && Objects.toString(e.getSQLState(), "").matches(UNFIT_VALUE)) {
+      if (hasOtherRows && Objects.toString(e.getSQLState(), "").matches(UNFIT_VALUE)) {
         return Outcome.TOO_EARLY;
       }
       if (Database.isRejection(e) && !check.isCurrent()) {
