@@ -387,7 +387,7 @@ public final class Worker {
     passed = 0;
     passedDigest = 0;
     taken.clear();
- replayed = 0;
+    replayed = 0;
     return true;
   }
 
@@ -403,7 +403,10 @@ public final class Worker {
     if (passedBarrier) {
       return false;
     }
-    for (; replayed < part.changes().size() && part.changes().get(replayed).kind() == Change.Kind.REPLAY; replayed++) {
+    for (;
+        replayed < part.changes().size()
+            && part.changes().get(replayed).kind() == Change.Kind.REPLAY;
+        replayed++) {
       if (!replay(part.changes().get(replayed), part, batch, staged)) {
         return false;
       }

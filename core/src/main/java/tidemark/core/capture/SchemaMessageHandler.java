@@ -1,9 +1,9 @@
 package tidemark.core.capture;
 
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
@@ -149,7 +149,8 @@ final class SchemaMessageHandler {
     SchemaChange forCopies = open;
     if (!lost.isEmpty()) {
       forCopies =
-          new SchemaChange.Close(List.copyOf(lost.keySet()), ClosureReason.Cause.NOT_COPIED, "", lost);
+          new SchemaChange.Close(
+              List.copyOf(lost.keySet()), ClosureReason.Cause.NOT_COPIED, "", lost);
       subject.announce().accept(forCopies);
     }
     addBarrier(subject.messageCodec().write(forCopies), 0, name, into);

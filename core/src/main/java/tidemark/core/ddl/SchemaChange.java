@@ -441,7 +441,9 @@ public sealed interface SchemaChange extends SourceMessage {
     }
   }
 
-  /** Reopens several tables at one barrier. All have the same {@code queues} and {@code rowsEnd}. */
+  /**
+   * Reopens several tables at one barrier. All have the same {@code queues} and {@code rowsEnd}.
+   */
   record OpenSeveral(List<Open> opens) implements SchemaChange {
     /** The message for one or more tables. */
     public static SchemaChange of(List<Open> opens) {

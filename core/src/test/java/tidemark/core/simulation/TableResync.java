@@ -86,7 +86,9 @@ final class TableResync {
     world.reachIf(group.size() > 1, Rare.TABLES_REOPENED_TOGETHER);
     Lsn rowsEnd = group.stream().map(each -> each.announced).reduce(Lsn.ZERO, Lsn::max);
     cluster.recordResync(rowsEnd);
-    Lsn commit = source.announce(SchemaChange.OpenSeveral.of(group.stream().map(each -> each.open(rowsEnd)).toList()));
+    Lsn commit =
+        source.announce(
+            SchemaChange.OpenSeveral.of(group.stream().map(each -> each.open(rowsEnd)).toList()));
     for (TableResync each : group) {
       each.announced = commit;
       each.step = Step.OPENING;

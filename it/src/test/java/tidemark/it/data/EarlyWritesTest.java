@@ -1,6 +1,5 @@
 package tidemark.it.data;
 
-import tidemark.lab.rig.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Copies.awaitWrittenEarly;
 import static tidemark.it.fixture.Copies.currentTable;
@@ -20,6 +19,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 
 /** A large transaction is written while it is open, and no reader can tell. */
@@ -65,17 +65,18 @@ class EarlyWritesTest {
   }
 
   private static LocalCluster.Builder planned(LocalCluster.Builder cluster) {
-    return cluster.channels(4).plan(Map.of("public.big", "0-3", "public.log", "0")).set("apply.retention", "3s");
+    return cluster
+        .channels(4)
+        .plan(Map.of("public.big", "0-3", "public.log", "0"))
+        .set("apply.retention", "3s");
   }
 
   private static void play(Pairing pairing, Play play) throws SQLException {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
-      
-      try (Pairing.Running running =
-          pairing.start(
-              source, EarlyWritesTest::planned)) {
+
+      try (Pairing.Running running = pairing.start(source, EarlyWritesTest::planned)) {
         running.replication().catchUp();
         Rig rig = new Rig(running.replication(), running.copies());
         play.on(rig);
@@ -194,11 +195,14 @@ class EarlyWritesTest {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       Database replica = other.createDatabase("replica");
-      replica.execute("CREATE ROLE keeper LOGIN IN ROLE pg_signal_backend; ALTER DATABASE replica OWNER TO keeper");
+      replica.execute(
+          "CREATE ROLE keeper LOGIN IN ROLE pg_signal_backend; ALTER DATABASE replica OWNER TO keeper");
       String uri = replica.uri().replace("postgres@", "keeper@");
       try (Replication replication =
           Replication.between(
-              source, replica, cluster -> planned(cluster).set("replica", uri).accept("plain-role"))) {
+              source,
+              replica,
+              cluster -> planned(cluster).set("replica", uri).accept("plain-role"))) {
         replication.catchUp();
         Rig rig = new Rig(replication, List.of(replica));
         try (OpenTransaction open = rig.begin("BEGIN; UPDATE big SET v = -v")) {

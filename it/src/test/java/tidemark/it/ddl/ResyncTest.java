@@ -1,6 +1,5 @@
 package tidemark.it.ddl;
 
-import tidemark.it.fixture.OpenTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.ddl.AuditedTransfers.AUDITS;
 import static tidemark.it.ddl.AuditedTransfers.SCHEMA;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.PGConnection;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -183,7 +183,12 @@ class ResyncTest {
           eventually(
               () -> {
                 source.execute("UPDATE p SET v = v + 1 WHERE k <= 200");
-                assertThat(replication.run().log().lines().filter(line -> line.contains("INFO: resynced ")))
+                assertThat(
+                        replication
+                            .run()
+                            .log()
+                            .lines()
+                            .filter(line -> line.contains("INFO: resynced ")))
                     .hasSizeGreaterThanOrEqualTo(40);
               });
           replication.awaitOpen();

@@ -1,6 +1,5 @@
 package tidemark.node.io.source;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -143,7 +143,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     try {
       session.execute(export.begin());
       if (!session.texts(STAMP, table.oid()).contains(stamp)
-          || !session.queryBoolean("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
+          || !session.queryBoolean(
+              "SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
         throw new TableAlteredException(table);
       }
       storage.put(table.id(), new Storage(PageRanges.of(session, table.oid()), stamp));

@@ -114,9 +114,7 @@ public final class TableResyncSource {
     return writers;
   }
 
-  
-  public TableSnapshot snapshot(Scope scope, Duration lockTimeout)
-      throws SQLException {
+  public TableSnapshot snapshot(Scope scope, Duration lockTimeout) throws SQLException {
     return new TableSnapshot(scope, database, slot, lockTimeout);
   }
 

@@ -13,17 +13,13 @@ import tidemark.node.base.task.Scope;
  * slot, and waits for no transaction.
  */
 public final class TableSnapshot {
-  
+
   private final XidSnapshot transactions;
   private final PostgresSnapshot rows;
 
-  TableSnapshot(
-      Scope scope,
-      Database database,
-      Source.Slot slot,
-      Duration lockTimeout)
+  TableSnapshot(Scope scope, Database database, Source.Slot slot, Duration lockTimeout)
       throws SQLException {
-    
+
     ExportedSnapshot export = ExportedSnapshot.plain(scope, database);
     transactions = XidSnapshot.parse(export.holder().text("SELECT pg_current_snapshot()"));
     rows = new PostgresSnapshot(scope, database, slot, export, lockTimeout);

@@ -218,7 +218,8 @@ public final class CaptureRole {
           source.removeEarlierAttempts(sweep, setup.id(), setup.slot());
         });
     TableResyncScheduler resyncs =
-        new TableResyncScheduler(config, setup.slot(), resyncRecord, attempt.captureLoop(), warnings);
+        new TableResyncScheduler(
+            config, setup.slot(), resyncRecord, attempt.captureLoop(), warnings);
     scope.spawnWithRetry(new Retry("resyncing tables", warnings::resync), unused -> resyncs.run());
     SchemaComparison comparison =
         new SchemaComparison(source, setup.slot(), attempt.captureLoop(), selection);

@@ -21,7 +21,6 @@ import tidemark.node.io.source.Source;
 
 /** Takes rows in {@code COPY} text format, and passes them on as tuples, some at a time. */
 final class CopyRowParser implements Source.Rows {
-  
 
   private static final long LARGEST_UNFRAGMENTED_BYTES =
       RowLimits.largestUnfragmentedBytes(Runtime.getRuntime().maxMemory());

@@ -1,30 +1,27 @@
 package tidemark.node.role.capture;
 
-import java.util.List;
-import tidemark.node.base.config.Site;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
 import tidemark.core.capture.ResyncPiece;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Table;
+import tidemark.node.base.config.Site;
 import tidemark.node.io.source.TableResyncSource;
 import tidemark.node.io.source.TableSnapshot;
 
 /**
- * Sends the pieces that are read in one snapshot through the queues, as fast as the replica takes them. A
- * replica that does not take them must not keep that snapshot open on the source, so the sender
- * then gives up.
+ * Sends the pieces that are read in one snapshot through the queues, as fast as the replica takes
+ * them. A replica that does not take them must not keep that snapshot open on the source, so the
+ * sender then gives up.
  */
 final class PieceSender {
   private static final long POLL_MILLIS = 2;
-  
 
   /** Other tables' changes queue behind the pieces, so only a few are on their way at a time. */
   private static final int PIECES_UNAPPLIED = 3;
@@ -70,7 +67,11 @@ final class PieceSender {
   private long askedNanos = System.nanoTime();
   private long pieces;
 
-  PieceSender(CaptureLoop captureLoop, TableResyncSource resyncSource, TableSnapshot snapshot, List<Site> sites) {
+  PieceSender(
+      CaptureLoop captureLoop,
+      TableResyncSource resyncSource,
+      TableSnapshot snapshot,
+      List<Site> sites) {
     this.captureLoop = captureLoop;
     this.resyncSource = resyncSource;
     this.snapshot = snapshot;
@@ -81,12 +82,15 @@ final class PieceSender {
   synchronized Lsn send(int table, long token, ResyncPiece piece) throws IOException {
     SourceMessage.Piece message = new SourceMessage.Piece(table, token, pieces++);
     try {
-      long waiting = captureLoop.catalog().holdsSitesFor(table) ? sites.stream().filter(Site::waitsForClosedTables).count() : 0;
-long room = waiting > 0 ? AWAITED_BYTES_UNAPPLIED : 0;
+      long waiting =
+          captureLoop.catalog().holdsSitesFor(table)
+              ? sites.stream().filter(Site::waitsForClosedTables).count()
+              : 0;
+      long room = waiting > 0 ? AWAITED_BYTES_UNAPPLIED : 0;
       while (unapplied.size() >= PIECES_UNAPPLIED && unappliedBytes >= room) {
         // If all sites wait, a backlog of pieces delays nothing, and the snapshot ends sooner.
-boolean mayQueue = waiting == sites.size() && !captureLoop.areQueuesHalfFull();
-awaitTaken(unapplied.getFirst().commit(), mayQueue, message);
+        boolean mayQueue = waiting == sites.size() && !captureLoop.areQueuesHalfFull();
+        awaitTaken(unapplied.getFirst().commit(), mayQueue, message);
         unappliedBytes -= unapplied.removeFirst().bytes();
       }
       checkToken(message);
@@ -103,7 +107,7 @@ awaitTaken(unapplied.getFirst().commit(), mayQueue, message);
   }
 
   /** Waits until capture has read the piece, and unless it {@code mayQueue}, for the replica. */
-private void awaitTaken(Lsn piece, boolean mayQueue, SourceMessage.Piece next)
+  private void awaitTaken(Lsn piece, boolean mayQueue, SourceMessage.Piece next)
       throws IOException, SQLException, InterruptedException {
     long began = System.nanoTime();
     lateSinceNanos = OptionalLong.of(lateSinceNanos.orElse(began));
@@ -113,7 +117,8 @@ private void awaitTaken(Lsn piece, boolean mayQueue, SourceMessage.Piece next)
       }
       pause(next);
     }
-    for (long read = System.nanoTime(); !mayQueue && !captureLoop.durable().consistent().covers(piece); ) {
+    for (long read = System.nanoTime();
+        !mayQueue && !captureLoop.durable().consistent().covers(piece); ) {
       if (System.nanoTime() - read > PIECE_TIMEOUT_NANOS) {
         return;
       }

@@ -5,7 +5,6 @@ import java.util.concurrent.CompletionException;
 import tidemark.core.capture.ResyncedRows;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.XidSnapshot;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.Znodes;
@@ -57,8 +56,7 @@ final class ResyncRecord {
   }
 
   /** Records that resyncs' rows up to this LSN are safe, and returns the id of their queues. */
-  long markSafe(Lsn rowsEnd)
-      throws IOException, InterruptedException {
+  long markSafe(Lsn rowsEnd) throws IOException, InterruptedException {
     ResyncedRows next = stored.with(rowsEnd);
     try {
       leadership.write(PATH, next);

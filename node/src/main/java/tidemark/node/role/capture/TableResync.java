@@ -13,7 +13,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
@@ -21,7 +20,6 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.io.source.StoredValueCheck;
 import tidemark.node.io.source.TableResyncSource;
-import tidemark.node.io.source.TableSnapshot;
 import tidemark.node.io.source.WriterWait;
 
 /**
@@ -83,8 +81,6 @@ final class TableResync {
   /** When any of this changes, the cause of a failure may be gone. */
   private record Situation(Optional<Table> table, ClosureReason.Cause cause, String detail) {}
 
-  
-
   private final int relation;
   private Step step = Step.AWAITING_EARLIER_WRITERS;
   private WriterWait writers = new WriterWait();
@@ -93,10 +89,10 @@ final class TableResync {
   private TableResyncSource.Storage storage = NO_STORAGE;
   private Optional<TableResyncWorker> resyncWorker = Optional.empty();
   private Optional<TableTransfer> transfer = Optional.empty();
-  
+
   private long token;
   private long begunNanos;
- private long sentNanos;
+  private long sentNanos;
 
   /** Capture's catalog says nothing about this try until capture has read this far. */
   private Lsn announced = Lsn.ZERO;
@@ -234,7 +230,8 @@ final class TableResync {
 
   /** The caller has to give the transfer to the table's worker. */
   TableTransfer beginReading(Catalog catalog) {
-    transfer = Optional.of(new TableTransfer(catalog.table(relation).orElseThrow(), token, storage));
+    transfer =
+        Optional.of(new TableTransfer(catalog.table(relation).orElseThrow(), token, storage));
     step = Step.READING;
     return transfer.get();
   }

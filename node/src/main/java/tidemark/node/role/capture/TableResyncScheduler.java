@@ -1,14 +1,9 @@
 package tidemark.node.role.capture;
 
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.config.Config;
-import tidemark.core.ddl.SchemaChange;
-import tidemark.core.log.Lsn;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,10 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.source.Source;
@@ -35,15 +35,17 @@ import tidemark.node.io.source.WriterWait;
  * no longer be lost. Until then nothing else depends on this capture attempt: the next one starts
  * over with a new token.
  *
- * <p>Each table goes through these steps independently, as a {@link TableResync}. Tables that are at the same
- * step share its logical message or its snapshot.
+ * <p>Each table goes through these steps independently, as a {@link TableResync}. Tables that are
+ * at the same step share its logical message or its snapshot.
  */
 final class TableResyncScheduler {
   private static final long SHORTEST_POLL_MILLIS = 2;
   private static final long LONGEST_POLL_MILLIS = 100;
   private static final int NOTES_SHOWN = 10;
 
-  /** Starting over costs little, so a small table that is locked makes room for the next at once. */
+  /**
+   * Starting over costs little, so a small table that is locked makes room for the next at once.
+   */
   private static final Duration SMALL_LOCK_TIMEOUT = Duration.ofMillis(200);
 
   private static final Duration LARGE_LOCK_TIMEOUT = Duration.ofSeconds(30);
@@ -60,7 +62,8 @@ final class TableResyncScheduler {
   private Catalog observed = Catalog.EMPTY;
 
   TableResyncScheduler(
-      Config config, Source.Slot slot,
+      Config config,
+      Source.Slot slot,
       ResyncRecord resyncRecord,
       CaptureLoop captureLoop,
       CaptureWarnings warnings) {
@@ -114,7 +117,8 @@ final class TableResyncScheduler {
 
   private void begin(TableResync.Context context) throws SQLException {
     for (TableResyncWorker worker : List.of(context.small(), context.large())) {
-      worker.recount(those(table -> table.waitsFor(worker)).stream().map(TableResync::tableBytes).toList());
+      worker.recount(
+          those(table -> table.waitsFor(worker)).stream().map(TableResync::tableBytes).toList());
     }
     List<TableResync> group = new ArrayList<>();
     for (TableResync table : closed.values()) {
@@ -128,7 +132,8 @@ final class TableResyncScheduler {
   }
 
   /** A group that fails is halved, until the table that is the cause is alone. */
-  private static void begin(TableResync.Context context, List<TableResync> group) throws SQLException {
+  private static void begin(TableResync.Context context, List<TableResync> group)
+      throws SQLException {
     Map<Integer, Long> tokens = new LinkedHashMap<>();
     group.forEach(table -> tokens.put(table.relation(), table.token()));
     try {
@@ -147,7 +152,8 @@ final class TableResyncScheduler {
   private void read(TableResyncWorker worker) throws SQLException {
     Lsn read = captureLoop.read();
     Catalog catalog = captureLoop.catalog();
-    List<TableResync> group = those(table -> table.waitsFor(worker) && table.hasTokenIn(catalog, read));
+    List<TableResync> group =
+        those(table -> table.waitsFor(worker) && table.hasTokenIn(catalog, read));
     if (!group.isEmpty() && worker.reading().isEmpty()) {
       worker.read(
           group.stream().map(table -> table.beginReading(catalog)).toList(),
@@ -155,7 +161,8 @@ final class TableResyncScheduler {
     }
   }
 
-  private void reopen(TableResyncSource resyncSource) throws IOException, SQLException, InterruptedException {
+  private void reopen(TableResyncSource resyncSource)
+      throws IOException, SQLException, InterruptedException {
     Lsn queued = captureLoop.lowestWatermark().lsn();
     List<TableResync> group = those(table -> table.isQueuedBy(queued));
     if (!group.stream().allMatch(TableResync::awaitsItsGroup)) {
@@ -163,7 +170,8 @@ final class TableResyncScheduler {
       long queues = resyncRecord.markSafe(rowsEnd);
       Lsn commit =
           resyncSource.announce(
-              SchemaChange.OpenSeveral.of(group.stream().map(table -> table.open(queues, rowsEnd)).toList()));
+              SchemaChange.OpenSeveral.of(
+                  group.stream().map(table -> table.open(queues, rowsEnd)).toList()));
       group.forEach(table -> table.opening(commit));
     }
   }

@@ -1,6 +1,5 @@
 package tidemark.node.role.capture;
 
-import tidemark.node.base.config.Site;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -84,14 +83,16 @@ final class TableResyncWorker {
       session = Source.of(config).tableResyncSource(scope, slot);
     }
     TableResyncSource source = session.orElseThrow();
-    List<TableTransfer> sorted = group.stream().sorted(Comparator.comparingLong(TableTransfer::tableBytes)).toList();
- reading = sorted;
+    List<TableTransfer> sorted =
+        group.stream().sorted(Comparator.comparingLong(TableTransfer::tableBytes)).toList();
+    reading = sorted;
     scope.spawn(
         "recopy",
         () -> {
           try (Scope own = new Scope()) {
             try {
-              own.runInterruptibly("recopy", () -> send(own, source, sorted, sparingly ? 1 : READERS));
+              own.runInterruptibly(
+                  "recopy", () -> send(own, source, sorted, sparingly ? 1 : READERS));
             } catch (InterruptedException e) {
               throw e;
             } catch (Exception e) {
@@ -103,15 +104,11 @@ final class TableResyncWorker {
         });
   }
 
-  private void send(Scope own, TableResyncSource source, List<TableTransfer> group, int readers) throws Exception {
+  private void send(Scope own, TableResyncSource source, List<TableTransfer> group, int readers)
+      throws Exception {
     TableSnapshot snapshot = source.snapshot(own, lockTimeout);
     runAll(own, readers, group.stream().map(table -> table.joining(snapshot)).toList());
-    PieceSender sender =
-        new PieceSender(
-            captureLoop,
-            source,
-            snapshot,
-            config.sites());
+    PieceSender sender = new PieceSender(captureLoop, source, snapshot, config.sites());
     runAll(
         own,
         readers,

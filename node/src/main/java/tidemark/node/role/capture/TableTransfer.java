@@ -1,6 +1,5 @@
 package tidemark.node.role.capture;
 
-import tidemark.core.log.Lsn;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.capture.ResyncPiece;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Table;
 import tidemark.node.base.task.Task;

@@ -1,7 +1,5 @@
 package tidemark.node.io.replica.ddl;
 
-import tidemark.node.io.replica.layout.TableLayout;
-import tidemark.node.base.postgres.PageRanges;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -21,9 +19,11 @@ import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.PageRanges;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.ContainedChange;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.view.FreedNames;
@@ -372,7 +372,8 @@ public final class CopyMigrator {
   }
 
   /** A stand-in is never altered, but made anew. */
-  private Set<Integer> emptied(Request request, ReducedCatalog target, Catalog held) throws SQLException {
+  private Set<Integer> emptied(Request request, ReducedCatalog target, Catalog held)
+      throws SQLException {
     Map<Integer, Table> old = before.catalog().tablesById();
     Map<Integer, Table> tables = held.tablesById();
     Set<Integer> wereReduced = present.reductions().keySet();
@@ -391,7 +392,8 @@ public final class CopyMigrator {
   }
 
   /** The tables whose resync begins in storage that has had no row since they were closed. */
-  private Set<Integer> unwritten(Set<Integer> emptied, Catalog source, Catalog held) throws SQLException {
+  private Set<Integer> unwritten(Set<Integer> emptied, Catalog source, Catalog held)
+      throws SQLException {
     Set<Integer> unwritten = new HashSet<>();
     for (int id : emptied) {
       if (quarantined.isEmpty()

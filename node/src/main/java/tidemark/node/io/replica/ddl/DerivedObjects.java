@@ -46,7 +46,8 @@ final class DerivedObjects {
         awaited.add(table.id());
       }
       if (!table.indexes().isEmpty()
-          && (reopens || diff.renewed().contains(table.id())
+          && (reopens
+              || diff.renewed().contains(table.id())
               || !before.containsKey(table.id())
               || !before.get(table.id()).indexes().equals(table.indexes()))) {
         lackingIndexes.add(table.id());
@@ -72,7 +73,8 @@ final class DerivedObjects {
 
   /**
    * A site that waits for a resync anyway builds the indexes at its end, which is several times
-   * quicker than keeping them up meanwhile. Other large tables are left to the {@link IndexBuilder}.
+   * quicker than keeping them up meanwhile. Other large tables are left to the {@link
+   * IndexBuilder}.
    */
   private void createIndexes(Session session, Catalog catalog, Table table) throws SQLException {
     ViewDeferral site = new ViewDeferral(session, false);
@@ -83,6 +85,4 @@ final class DerivedObjects {
       new SecondaryIndexes(session, table).createMissing();
     }
   }
-
-  
 }

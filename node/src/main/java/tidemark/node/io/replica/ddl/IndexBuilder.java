@@ -1,7 +1,7 @@
 package tidemark.node.io.replica.ddl;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -195,7 +195,8 @@ public final class SecondaryIndexes {
   private Outcome create(String how, String storage, String definition, DefinitionCheck check)
       throws SQLException {
     boolean hasOtherRows =
-        storage.equals(layout.undo()) || session.queryBoolean(HAS_UNCOMMITTED_ROWS, layout.table().id());
+        storage.equals(layout.undo())
+            || session.queryBoolean(HAS_UNCOMMITTED_ROWS, layout.table().id());
     try {
       session.execute(TrustedNames.in(definition));
       session.execute(layout.indexes().on(how, storage, definition));
