@@ -53,7 +53,6 @@ final class CatalogDraft {
   final List<Long> typeChangers;
   final List<Long> droppers;
   final List<Long> renamers;
-  final List<Long> definers;
   final List<Long> selectors;
   final Map<ObjectKind, NameDigest> names;
   Map<Integer, SequenceMark> sequences;
@@ -79,7 +78,6 @@ final class CatalogDraft {
     droppers = new ArrayList<>(before.source().droppers());
     renamers = new ArrayList<>(before.source().renamers());
     sequences = before.source().sequences();
-    definers = new ArrayList<>(before.source().definers());
     selectors = new ArrayList<>(before.source().selectors());
     names = new TreeMap<>(before.source().names());
     created = new TreeSet<>(before.created());
@@ -258,7 +256,7 @@ final class CatalogDraft {
             typeChangers,
             droppers,
             renamers,
-            definers,
+            before.source().definers(),
             selectors,
             names,
             sequences);

@@ -403,7 +403,7 @@ final class CatalogUpdater {
    */
   private void resolveNameClashes() {
     Map<List<String>, Integer> owners = new HashMap<>();
-    List<Table> relations = new ArrayList<>(draft.relations.values());
+    List<Table> relations = namesakes();
     relations.sort((a, b) -> Boolean.compare(accepted.contains(b.id()), accepted.contains(a.id())));
     for (Table relation : relations) {
       if (owners.putIfAbsent(List.of(relation.schema(), relation.name()), relation.id()) != null) {
@@ -412,6 +412,21 @@ final class CatalogUpdater {
         draft.requireResync(relation.id(), Cause.CONCURRENT_DDL);
       }
     }
+  }
+
+  /** The relations that share their name with another, in whatever schema. */
+  private List<Table> namesakes() {
+    Set<String> names = new HashSet<>(2 * draft.relations.size());
+    Set<String> shared = new HashSet<>();
+    for (Table relation : draft.relations.values()) {
+      if (!names.add(relation.name())) {
+        shared.add(relation.name());
+      }
+    }
+    List<Table> namesakes =
+        new ArrayList<>(shared.isEmpty() ? List.of() : draft.relations.values());
+    namesakes.removeIf(relation -> !shared.contains(relation.name()));
+    return namesakes;
   }
 
   private void noteOwnTransaction(List<Long> transactions) {

@@ -68,7 +68,14 @@ final class ReadLimitsDraft {
       return ReadLimits.NONE;
     }
     Map<Integer, List<ReadLimit>> inForce = new TreeMap<>();
-    for (int id : new TreeSet<>(relations.keySet())) {
+    Set<Integer> candidates = new TreeSet<>(declared.keySet());
+    relations.forEach(
+        (id, relation) -> {
+          if (!relation.parents().isEmpty()) {
+            candidates.add(id);
+          }
+        });
+    for (int id : candidates) {
       Set<Integer> names = withAncestors(id, relations);
       List<ReadLimit> limits = new ArrayList<>();
       names.forEach(name -> limits.addAll(of(name).limits()));

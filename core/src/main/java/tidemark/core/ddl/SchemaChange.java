@@ -2,6 +2,7 @@ package tidemark.core.ddl;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -475,9 +476,9 @@ public sealed interface SchemaChange extends SourceMessage {
     public Outcome applyTo(Catalog catalog) {
       Catalog after = catalog;
       if (definer != 0) {
-        CatalogDraft draft = new CatalogDraft(catalog);
-        CatalogDraft.remember(definer, draft.definers);
-        after = draft.finish().catalog();
+        List<Long> definers = new ArrayList<>(catalog.source().definers());
+        CatalogDraft.remember(definer, definers);
+        after = catalog.withSource(catalog.source().withDefiners(definers));
       }
       return new Outcome(after.committedAt(commit), Set.of());
     }

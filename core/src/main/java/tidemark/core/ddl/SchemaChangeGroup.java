@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
@@ -56,7 +57,7 @@ public final class SchemaChangeGroup {
     Map<Integer, Table> added = after.tablesById();
     List<Table> replaced = new ArrayList<>();
     for (Table table : catalog.tables()) {
-      if (!table.equals(added.remove(table.id()))) {
+      if (!Objects.equals(table, added.remove(table.id()))) {
         replaced.add(table);
       }
     }

@@ -114,6 +114,11 @@ public record Catalog(
         tables, parents, types, closures, incompleteSince, source, created, selective, limits);
   }
 
+  public Catalog withSource(SourceSchemaState state) {
+    return new Catalog(
+        tables, parents, types, closed, incompleteSince, state, created, selective, limits);
+  }
+
   public Catalog withLimits(ReadLimits others) {
     return new Catalog(
         tables, parents, types, closed, incompleteSince, source, created, selective, others);

@@ -41,6 +41,19 @@ public record SourceSchemaState(
     sequences = sequences == null ? Map.of() : sequences;
   }
 
+  public SourceSchemaState withDefiners(List<Long> transactions) {
+    return new SourceSchemaState(
+        schemas,
+        relations,
+        typeChangers,
+        droppers,
+        renamers,
+        transactions,
+        selectors,
+        names,
+        sequences);
+  }
+
   /**
    * A hash of the OIDs and names of all objects of one kind, up to and including {@code lastOid}.
    */

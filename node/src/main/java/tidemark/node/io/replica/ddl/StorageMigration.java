@@ -57,12 +57,12 @@ final class StorageMigration {
    */
   CatalogDiff plan(Catalog before, SchemaChange.Outcome outcome) throws SQLException {
     Catalog after = outcome.catalog();
-    Set<Integer> changed = new CatalogDiff(before, after, Set.of()).tables();
+    CatalogDiff plain = new CatalogDiff(before, after, Set.of());
     Set<Integer> renewed = new HashSet<>(outcome.emptied());
     for (int id : outcome.emptied()) {
       // Deleting is slower than new storage, but is in no reader's way.
       TableLayout layout = new TableLayout(after.table(id).orElseThrow());
-      if (!changed.contains(id)
+      if (!plain.tables().contains(id)
           && !after.closed().containsKey(id)
           && isWithin(session, layout, SMALL_BYTES)) {
         steps.add(TaggedRows.revokeAll(layout.table()), "");
@@ -71,7 +71,7 @@ final class StorageMigration {
         renewed.remove(id);
       }
     }
-    return new CatalogDiff(before, after, renewed);
+    return renewed.isEmpty() ? plain : new CatalogDiff(before, after, renewed);
   }
 
   /** Returns the script that takes the storage back. */

@@ -2,8 +2,8 @@ package tidemark.node.io.replica.layout;
 
 import com.google.common.collect.Sets;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import tidemark.core.schema.Catalog;
@@ -70,16 +70,18 @@ public final class CatalogDiff {
   }
 
   private Set<Integer> changedTables() {
-    Map<Integer, Table> gone = new HashMap<>(before.tablesById());
+    Map<Integer, Table> gone = before.tablesById();
+    boolean sameClosures = before.closed().keySet().equals(after.closed().keySet());
+    boolean sameLimits = before.limits().equals(after.limits());
     Set<Integer> changed = new TreeSet<>();
     for (Table table : after.tables()) {
       Table earlier = gone.remove(table.id());
       if (earlier == null
-          || !(earlier.equals(table)
+          || !(Objects.equals(earlier, table)
               || new TableLayout(earlier).shape().equals(new TableLayout(table).shape()))
-          || before.closed().containsKey(table.id()) != after.closed().containsKey(table.id())
+          || (!sameClosures && opensOrCloses(table.id()))
           || renewed.contains(table.id())
-          || hasOtherLimits(table.id())
+          || (!sameLimits && hasOtherLimits(table.id()))
           || (!brokenTypes.isEmpty() && earlier.uses(brokenTypes))) {
         changed.add(table.id());
       }
@@ -98,7 +100,7 @@ public final class CatalogDiff {
       if (renewed.contains(parent.id())
           || hasOtherLimits(parent.id())
           || (!brokenTypes.isEmpty() && parent.asTable().uses(brokenTypes))
-          || before.closed().containsKey(parent.id()) != after.closed().containsKey(parent.id())
+          || opensOrCloses(parent.id())
           || parent.members().stream().anyMatch(this::changesItsParents)) {
         changed.add(parent.id());
       }
@@ -111,7 +113,10 @@ public final class CatalogDiff {
   }
 
   private boolean changesItsParents(int member) {
-    return tables.contains(member)
-        || before.closed().containsKey(member) != after.closed().containsKey(member);
+    return tables.contains(member) || opensOrCloses(member);
+  }
+
+  private boolean opensOrCloses(int relation) {
+    return before.closed().containsKey(relation) != after.closed().containsKey(relation);
   }
 }
