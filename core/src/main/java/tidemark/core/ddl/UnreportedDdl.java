@@ -442,19 +442,6 @@ public final class UnreportedDdl {
     return close(tables, added, Map.of());
   }
 
-  /**
-   * Whether the physical decoder would name each difference as an {@link AlteredObject} in time. It
-   * does not if another index becomes the key.
-   */
-  public boolean isShownByTheWal() {
-    return differing.stream()
-        .filter(id -> present.containsKey(id) && known.tracked.containsKey(id))
-        .allMatch(
-            id ->
-                present.get(id).storage().keyVersion()
-                    == known.tracked.get(id).storage().keyVersion());
-  }
-
   /** For WAL that shows each change of the catalogs itself, at its commit. */
   public List<SchemaChange> closingDoubted() {
     return close(doubted, List.of(), Map.of());

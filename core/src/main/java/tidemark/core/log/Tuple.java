@@ -1,5 +1,6 @@
 package tidemark.core.log;
 
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -212,8 +213,13 @@ public final class Tuple {
     out.int16(columns()).bytes(bytes, starts[0], sizeBytes());
   }
 
-  public void addTo(Checksum checksum) {
-    checksum.update(bytes, starts[0], sizeBytes());
+  public void addTo(Checksum checksum, BitSet leftOut) {
+    int from = starts[0];
+    for (int gap = leftOut.nextSetBit(0); gap >= 0 && gap < columns(); gap = leftOut.nextSetBit(gap + 1)) {
+      checksum.update(bytes, from, starts[gap] - from);
+      from = to(gap);
+    }
+    checksum.update(bytes, from, starts[columns()] - from);
   }
 
   static void writeValue(byte[] value, ByteWriter out) {

@@ -50,6 +50,7 @@ public final class CatalogFollower {
    */
   private final Map<Integer, Integer> earlierParents = new HashMap<>();
 
+  private boolean isProven;
   private boolean loggedProof;
   private long holdSince;
   private long followedUpTo;
@@ -95,6 +96,16 @@ public final class CatalogFollower {
       expected = logged;
     }
     return expected != null;
+  }
+
+  /** How far the WAL has to be read to show that stored catalogs are of its history. */
+  public Lsn provenAt() {
+    return new Lsn(expected == null ? 0 : expected.end());
+  }
+
+  /** Another follower of the same log has read this WAL up to {@link #provenAt}. */
+  public void takeAsProven() {
+    isProven = true;
   }
 
   /** From now on, {@code log} gets each record that a later follower has to replay. */
@@ -161,7 +172,7 @@ public final class CatalogFollower {
     if (startCheck != null) {
       startCheck.requireAllAccounted();
     }
-    if (expected != null) {
+    if (expected != null && !isProven) {
       throw anotherHistory();
     } else if (holdSince > lsn) {
       throw FollowedCatalogs.lost("they changed at " + holdSince() + ", before they were read");

@@ -80,11 +80,11 @@ public final class WalDecoder {
 
   /**
    * A decoder that prints no row, and serves only to find {@link CatalogFollower#holdSince}. It
-   * must not be fed beyond the catalogs' {@code readAt}.
+   * must not be fed beyond {@code until}.
    */
   public static WalDecoder forScan(
-      CatalogFollower catalogs, Lz4Decompressor lz4, Lsn readFrom, int largestRowBytes) {
-    return new WalDecoder(catalogs, lz4, readFrom, catalogs.readAt(), largestRowBytes, false);
+      CatalogFollower catalogs, Lz4Decompressor lz4, Lsn readFrom, Lsn until, int largestRowBytes) {
+    return new WalDecoder(catalogs, lz4, readFrom, until, largestRowBytes, false);
   }
 
   private WalDecoder(

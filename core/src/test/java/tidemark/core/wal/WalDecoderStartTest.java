@@ -109,7 +109,7 @@ class WalDecoderStartTest {
     CatalogFollower catalogs = SyntheticCatalogs.follower(ALL_BUT_11, wal.end());
     byte[] bytes = wal.take();
 
-    decoder = WalDecoder.forScan(catalogs, NO_LZ4, START, 1 << 20);
+    decoder = WalDecoder.forScan(catalogs, NO_LZ4, START, catalogs.readAt(), 1 << 20);
     assertThat(tags(START, bytes)).isEmpty();
     assertThat(catalogs.holdSince()).isEqualTo(moved);
 
@@ -125,7 +125,7 @@ class WalDecoderStartTest {
     Lsn changed = wal.end();
     IntStream.range(0, 5000).forEach(row -> wal.append(insert(10, 0, 1000)));
     CatalogFollower catalogs = SyntheticCatalogs.follower(ALL_BUT_10, wal.end());
-    decoder = WalDecoder.forScan(catalogs, NO_LZ4, START, 1 << 20);
+    decoder = WalDecoder.forScan(catalogs, NO_LZ4, START, catalogs.readAt(), 1 << 20);
     assertThat(tags(START, wal.take())).isEmpty();
     assertThat(catalogs.holdSince()).isEqualTo(changed);
   }

@@ -90,12 +90,12 @@ class UnreportedHistoryTest {
     }
   }
 
-  /** The first look leaves the backlog to the decoder, unless that would not name the change. */
+  /** The first look leaves the backlog to the decoder. */
   @SideBySide
   @ParameterizedTest
   @CsvSource({
     "ALTER TABLE codes ALTER code TYPE int USING code * 2, codes, SELECT",
-    "ALTER TABLE codes REPLICA IDENTITY USING INDEX by_code; UPDATE codes SET id = 3 WHERE id = 1, codes, SELECT",
+    "ALTER TABLE codes REPLICA IDENTITY USING INDEX by_code; UPDATE codes SET id = 3 WHERE id = 1, codes, ALTER TABLE codes REPLICA IDENTITY DEFAULT",
     "ALTER TABLE postings DETACH PARTITION one CONCURRENTLY, postings, DROP TABLE one"
   })
   void inALongBacklogOfThePhysicalDecoder(String unreported, String table, String later)
@@ -104,7 +104,6 @@ class UnreportedHistoryTest {
         "INSERT INTO bystander SELECT %d + i, repeat('x', 50000) FROM generate_series(1, 500) i";
     try (Replication replication = replicatePhysically()) {
       replication.source().execute("CREATE UNIQUE INDEX by_code ON codes (code)");
-      awaitStoredCatalogs(replication);
       assertNeverWrong(
           replication,
           new History("DELETE FROM bystander", "TABLE fees", "SELECT"),
@@ -122,7 +121,6 @@ class UnreportedHistoryTest {
   void undoneOrOverwrittenBeforeTheLook() throws SQLException {
     String off = "SET LOCAL event_triggers = off; ";
     try (Replication replication = replicatePhysically()) {
-      awaitStoredCatalogs(replication);
       assertNeverWrong(
           replication,
           new History(
@@ -383,17 +381,6 @@ class UnreportedHistoryTest {
   private static Replication replicatePhysically() {
     return replicate(
         Servers.newDatabase(Postgres.Version.V17), it -> it.set("decoding", "physical"));
-  }
-
-  /** A restart uses them once the slot has passed their snapshot. */
-  private static void awaitStoredCatalogs(Replication replication) {
-    eventually(
-        () -> assertThat(replication.run().log()).contains("the physical decoder takes over"));
-    String passed =
-        "SELECT bool_and(confirmed_flush_lsn >= '%s')::int FROM pg_replication_slots WHERE database = current_database()"
-            .formatted(replication.sourceLsn());
-    replication.assertSameAfter("INSERT INTO bystander VALUES (0)");
-    eventually(() -> assertThat(replication.source().value(passed)).isEqualTo("1"));
   }
 
   private static void insertMegabytes(Database source, int from, int to) {

@@ -1,5 +1,13 @@
 package tidemark.it.source;
 
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.ChildProcess;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -52,6 +60,8 @@ class PhysicalDecodingTest {
       "SELECT pid FROM pg_stat_replication WHERE application_name = 'tidemark capture'";
   private static final String PHYSICAL_READER =
       "SELECT pid FROM pg_stat_replication WHERE application_name ^@ 'tidemark physical'";
+
+  private static final Pattern TAKEOVER = Pattern.compile("the physical decoder takes over at (\\S+)");
 
   /** A row with a value that only the walsender can print. */
   private static final String DOUBT = "INSERT INTO notes (body, seen) VALUES ('%s', '10:20:')";
@@ -297,6 +307,58 @@ class PhysicalDecodingTest {
       assertThat(replication.run().log().substring(logged))
           .doesNotContain("for schema changes", "cannot take over", "the walsender takes over");
     }
+  }
+
+  @SideBySide
+  @Test
+  void aSpareDecodesTheBacklogByItsCopyOfTheCatalogs() throws SQLException {
+    ClusterShape shape = ClusterShape.parse("coordination+queue+gate+apply,2xcapture");
+    try (Postgres server = Servers.small(Version.V18);
+        Replication replication =
+            Replication.between(
+                createSource(server, "CREATE TABLE t (k serial PRIMARY KEY)"),
+                Servers.newDatabase(),
+                usual -> usual.shape(shape).set("decoding", "physical"))) {
+      LocalCluster cluster = replication.cluster();
+      replication.catchUp();
+      // It holds the slot's restart_lsn, which could otherwise pass the copy just before the kill.
+      try (OpenTransaction unused =
+          OpenTransaction.on(replication.source(), "BEGIN; CREATE TABLE pending ()")) {
+        replication.assertSameAfter("ALTER TABLE t ADD first int");
+        eventually(
+            () ->
+                assertThat(storedCatalogs(cluster, "capture1"))
+                    .isNotEmpty()
+                    .isEqualTo(storedCatalogs(cluster, "capture2")));
+        cluster.nodesWith("capture").forEach(ChildProcess::kill);
+      }
+      ChildProcess spare =
+          cluster.node(TAKEOVER.matcher(cluster.node("capture1").log()).find() ? "capture2" : "capture1");
+      int logged = spare.log().length();
+      Lsn backlog = replication.sourceLsn();
+      replication
+          .source()
+          .execute("INSERT INTO t (first) VALUES (1)", "ALTER TABLE t RENAME first TO second");
+
+      spare.restart();
+      replication.assertSame();
+
+      assertThat(TAKEOVER.matcher(spare.log().substring(logged)).results().limit(1))
+          .singleElement()
+          .matches(takeover -> backlog.covers(Lsn.parse(takeover.group(1))));
+    }
+  }
+
+  private static Map<String, HashCode> storedCatalogs(LocalCluster cluster, String node) {
+    Map<String, HashCode> logs = new HashMap<>();
+    try (Stream<Path> files = Files.list(cluster.dataFolder(node).resolve(StoredCatalogs.FOLDER))) {
+      for (Path file : files.toList()) {
+        logs.put(file.getFileName().toString(), Hashing.sha256().hashBytes(Files.readAllBytes(file)));
+      }
+    } catch (IOException e) {
+      throw new AssertionError("the stored catalogs are missing or changing", e);
+    }
+    return logs;
   }
 
   @SideBySide

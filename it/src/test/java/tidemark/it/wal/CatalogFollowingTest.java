@@ -143,11 +143,12 @@ class CatalogFollowingTest {
   /** The folder is PostgreSQL's {@code src/test/regress}; see {@code docs/testing.md}. */
   @Test
   @EnabledIfSystemProperty(named = "wal.regress", matches = ".+")
-  @SuppressWarnings("SystemOut")
   void theRegressionScriptsAreDecodedAsByPgOutput() throws Exception {
     create(Postgres.Version.DEFAULT);
     Path folder = Path.of(System.getProperty("wal.regress"));
     DecoderComparison comparison = scope.own(new DecoderComparison(server, database));
+    DecoderComparison backlog = scope.own(new DecoderComparison(server, database));
+    backlog.keepItsReading();
     for (String script : scheduledIn(folder)) {
       ProcessBuilder psql =
           new ProcessBuilder("psql", "-Xq", "-f", "sql/" + script + ".sql", database.uri())
@@ -168,6 +169,14 @@ class CatalogFollowingTest {
       comparison.restartFromStoredCatalogs();
     }
 
+    assertOnlyWhatItCannotPrintIsLeftOut(comparison);
+    assertOnlyWhatItCannotPrintIsLeftOut(backlog);
+    backlog.assertCatalogsAsOnTheServer();
+  }
+
+  @SuppressWarnings("SystemOut")
+  private static void assertOnlyWhatItCannotPrintIsLeftOut(DecoderComparison comparison)
+      throws Exception {
     System.out.printf(
         "%d commits with %d changes agree; it gave up for: %s%n",
         comparison.assertSameAsPgOutput(),

@@ -1,5 +1,6 @@
 package tidemark.it.wal;
 
+import tidemark.node.io.source.physical.CatalogFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -72,6 +73,8 @@ final class DecoderComparison implements AutoCloseable {
   private long position;
   private CatalogFollower catalogs;
   private StoredCatalogs stored;
+  private CatalogSnapshot lastRead;
+  private boolean keepsItsReading;
 
   DecoderComparison(Postgres server, Database database) throws SQLException {
     this(server, database, UnaryOperator.identity());
@@ -109,6 +112,11 @@ final class DecoderComparison implements AutoCloseable {
     startDecoder(decoder.decodedUpTo());
   }
 
+  /** After a doubt it goes on just behind it, since a new reading would skip all of a backlog. */
+  void keepItsReading() {
+    keepsItsReading = true;
+  }
+
   /** Starts a new decoder with the stored catalogs, where the last one has stopped. */
   void resumeDecoder() {
     assertThat(tryToResumeDecoder()).as("the stored catalogs are of use").isTrue();
@@ -117,7 +125,7 @@ final class DecoderComparison implements AutoCloseable {
   boolean tryToResumeDecoder() {
     Lsn delivered = decoder.decodedUpTo();
     reopenStoredCatalogs();
-    Optional<CatalogFollower> follower = stored.resume(PUBLICATIONS, restartLsn, delivered);
+    Optional<CatalogFollower> follower = stored.resume(PUBLICATIONS, restartLsn);
     follower.ifPresent(resumed -> decodeWith(resumed, delivered));
     return follower.isPresent();
   }
@@ -154,6 +162,7 @@ final class DecoderComparison implements AutoCloseable {
 
   private void startDecoder(Lsn handedOverAt) throws SQLException {
     CatalogSnapshot snapshot = plantedFault.apply(readCatalogs());
+    lastRead = snapshot;
     handovers.merge(handedOverAt, snapshot.readAt(), Lsn::max);
     reopenStoredCatalogs();
     decodeWith(stored.begin(snapshot, restartLsn), snapshot.readAt());
@@ -163,7 +172,7 @@ final class DecoderComparison implements AutoCloseable {
     if (stored != null) {
       stored.close();
     }
-    stored = new StoredCatalogs(scratch.folder(), 0);
+    stored = new StoredCatalogs(new CatalogFolder(scratch.folder()), 0);
   }
 
   private void decodeWith(CatalogFollower follower, Lsn deliverAfter) {
@@ -257,7 +266,12 @@ final class DecoderComparison implements AutoCloseable {
           throw doubt; // Every new decoder would stop at the same record.
         }
         doubts.add(doubt);
-        restartDecoder();
+        if (keepsItsReading) {
+          handovers.merge(decoder.decodedUpTo(), new Lsn(position), Lsn::max);
+          decodeWith(stored.begin(lastRead, restartLsn), new Lsn(position));
+        } else {
+          restartDecoder();
+        }
         return;
       }
     }

@@ -204,6 +204,7 @@ class WalDecoderTest {
     database.execute(
         "VACUUM FULL keyed, pg_class",
         "REINDEX TABLE CONCURRENTLY keyed",
+        "CREATE UNIQUE INDEX CONCURRENTLY spare ON keyed (id)",
         "TRUNCATE bulk",
         "GRANT SELECT (n) ON keyed TO PUBLIC",
         "CREATE TEMP TABLE scratch () INHERITS (bulk)");
@@ -217,6 +218,9 @@ class WalDecoderTest {
             "ALTER TABLE keyed ALTER n TYPE int8 USING n + 1",
             "ALTER TABLE keyed RENAME n TO m",
             "ALTER TABLE keyed DROP CONSTRAINT keyed_pkey",
+            "ALTER TABLE keyed ADD PRIMARY KEY USING INDEX spare",
+            "ALTER TABLE keyed REPLICA IDENTITY FULL",
+            "ALTER TABLE keyed REPLICA IDENTITY USING INDEX spare",
             "ALTER PUBLICATION everything DROP TABLE keyed")) {
       database.execute(ddl);
       assertThat(comparison.takeCatalogCommits())

@@ -34,6 +34,11 @@ final class Alterations {
   private final Map<Integer, Long> enums = new HashMap<>();
   private final Map<Integer, Long> schemas = new HashMap<>();
 
+  /** The tables that count as altered only if they end up with other key columns. */
+  private final Map<Integer, Long> perhapsRekeyed = new HashMap<>();
+
+  private final Map<Integer, Set<Integer>> earlierKeys = new HashMap<>();
+
   void insertedOrDeleted(CatalogRow row, long lsn) {
     switch (row.columns().catalog()) {
       case CLASS -> relation(row.int32("oid"), lsn);
@@ -52,6 +57,13 @@ final class Alterations {
     Catalog catalog = row.columns().catalog();
     if (catalog == Catalog.CLASS && differ(old, row, "relname", "relnamespace", "relkind")) {
       relation(row.int32("oid"), lsn);
+    } else if (catalog == Catalog.CLASS && differ(old, row, "relreplident")) {
+      perhapsRekeyed.put(row.int32("oid"), lsn);
+    } else if (catalog == Catalog.INDEX && differ(old, row, "indisvalid")) {
+      // REINDEX CONCURRENTLY moves the key to an index on the same columns.
+      perhapsRekeyed.put(row.int32("indrelid"), lsn);
+    } else if (catalog == Catalog.INDEX && differ(old, row, "indisprimary", "indisreplident")) {
+      relation(row.int32("indrelid"), lsn);
     } else if (catalog == Catalog.ATTRIBUTE && differ(old, row, "attname", "atttypid")) {
       relation(row.int32("attrelid"), lsn).columns = true;
     } else if (catalog == Catalog.ENUM && differ(old, row, "enumlabel")) {
@@ -78,15 +90,19 @@ final class Alterations {
         });
     other.enums.forEach((oid, lsn) -> enums.merge(oid, lsn, Math::max));
     other.schemas.forEach((oid, lsn) -> schemas.merge(oid, lsn, Math::max));
+    other.perhapsRekeyed.forEach((oid, lsn) -> perhapsRekeyed.merge(oid, lsn, Math::max));
   }
 
   /** To be called just before the transaction's writes are committed. */
   void noteEarlierRows(CatalogView committed) {
     relations.forEach((oid, relation) -> relation.before = rowOf(oid, committed));
+    perhapsRekeyed.keySet().forEach(oid -> earlierKeys.put(oid, keyOf(oid, committed)));
   }
 
   /** To be called after that. */
   List<AlteredObject> objects(CatalogView committed) {
+    perhapsRekeyed.keySet().removeIf(oid -> keyOf(oid, committed).equals(earlierKeys.get(oid)));
+    perhapsRekeyed.forEach(this::relation);
     List<AlteredObject> all = new ArrayList<>();
     relations.forEach((oid, relation) -> objectOf(oid, relation, committed).ifPresent(all::add));
     enums.forEach((oid, lsn) -> all.add(type(oid, lsn)));
@@ -132,6 +148,12 @@ final class Alterations {
 
   private static Optional<CatalogRow> rowOf(int relation, CatalogView view) {
     return view.where(Catalog.CLASS, "oid", relation).stream().findAny();
+  }
+
+  private static Set<Integer> keyOf(int table, CatalogView view) {
+    return rowOf(table, view)
+        .map(row -> Layouts.keyColumns(view, table, row.character("relreplident")))
+        .orElse(Set.of());
   }
 
   private static boolean differ(CatalogRow old, CatalogRow row, String... columns) {

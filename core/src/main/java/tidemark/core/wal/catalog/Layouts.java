@@ -146,7 +146,7 @@ public final class Layouts {
   private TableLayout table(int oid, List<CatalogRow> memberships) {
     CatalogRow relation = view.only(Catalog.CLASS, "oid", oid);
     char identity = relation.character("relreplident");
-    Set<Integer> key = keyColumns(oid, identity);
+    Set<Integer> key = keyColumns(view, oid, identity);
     return new TableLayout(
         oid,
         schemaName(relation.int32("relnamespace")),
@@ -174,7 +174,7 @@ public final class Layouts {
   }
 
   /** The numbers of the columns in the index that is the table's replica identity. */
-  private Set<Integer> keyColumns(int table, char identity) {
+  static Set<Integer> keyColumns(CatalogView view, int table, char identity) {
     Set<Integer> numbers = new HashSet<>();
     for (CatalogRow index : view.where(Catalog.INDEX, "indrelid", table)) {
       boolean isIdentity =

@@ -1,5 +1,6 @@
 package tidemark.node.io.cluster;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -109,6 +110,26 @@ public sealed interface Message {
   record PushedFrames(List<Frame> frames) implements Message {
     /** Nothing waits for a frame push link that has died, so both ends may be slow to notice. */
     public static final Duration REPEAT = Duration.ofMillis(500);
+  }
+
+  /** From a spare capture node to its leader, which then sends its stored catalogs. */
+  record CatalogsHello() implements Message {}
+
+  /**
+   * The next bytes of one log of the stored catalogs, if there are any. At offset zero it begins
+   * anew.
+   *
+   * @param logs all that the leader has
+   */
+  record CatalogsPiece(List<Lsn> logs, Lsn log, long offset, ByteBuffer content) implements Message {
+    public CatalogsPiece(List<Lsn> logs, Lsn log, long offset, byte[] bytes) {
+      this(logs, log, offset, ByteBuffer.wrap(bytes));
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // It wraps all of one.
+    public byte[] bytes() {
+      return content.array();
+    }
   }
 
   default byte[] encode() {

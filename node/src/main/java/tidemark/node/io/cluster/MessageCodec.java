@@ -54,6 +54,11 @@ final class MessageCodec {
       out.int8('C').list(applyLimits.assignments(), MessageCodec::write);
     } else if (message instanceof Message.ApplyProgress resolved) {
       out.int8('R').list(resolved.assignments(), MessageCodec::write);
+    } else if (message instanceof Message.CatalogsHello) {
+      out.int8('k');
+    } else if (message instanceof Message.CatalogsPiece piece) {
+      out.int8('K').list(piece.logs(), (log, to) -> to.int64(log.bits()));
+      out.int64(piece.log().bits()).varint(piece.offset()).block(piece.bytes());
     } else if (message instanceof Message.PushHello hello) {
       out.int8('f').int64(hello.queues());
     } else if (message instanceof Message.WantedChannels wanted) {
@@ -86,6 +91,8 @@ final class MessageCodec {
               new Message.Durable(new Lsn(in.int64()), in.list(ByteReader::varint), in.varint());
           case 'C' -> new Message.ApplyLimits(in.list(MessageCodec::assignmentLimit));
           case 'R' -> new Message.ApplyProgress(in.list(MessageCodec::assignmentProgress));
+          case 'k' -> new Message.CatalogsHello();
+          case 'K' -> new Message.CatalogsPiece(in.list(from -> new Lsn(from.int64())), new Lsn(in.int64()), in.varint(), in.block());
           case 'f' -> new Message.PushHello(in.int64());
           case 'n' -> new Message.WantedChannels(in.list(ByteReader::int16));
           case 'F' -> new Message.PushedFrames(in.list(from -> Frame.decode(from.block())));

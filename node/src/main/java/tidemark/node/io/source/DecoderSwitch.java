@@ -11,6 +11,9 @@ public interface DecoderSwitch {
   /** Whether the other decoder is to be tried on this server. Asked before each stream. */
   boolean suits(Database source, Session session) throws SQLException;
 
+  /** The initial sync is about to begin, and the first stream will start where this slot does. */
+  void slotCreated(Scope scope, Database source, String slot);
+
   /** Wraps a logical stream that has just been started, and holds the slot. */
   Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first);
 

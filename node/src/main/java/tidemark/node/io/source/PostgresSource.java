@@ -112,7 +112,9 @@ final class PostgresSource implements Source {
     SourceObjects.install(session, name, selection, replica);
     ExportedSnapshot export = ExportedSnapshot.ofNewSlot(scope, database, name);
     Slot slot = new Slot(system(session), name);
-    return new PostgresSnapshot(scope, database, slot, export);
+    Snapshot snapshot = new PostgresSnapshot(scope, database, slot, export);
+    decoderSwitch.ifPresent(other -> other.slotCreated(scope, database, name));
+    return snapshot;
   }
 
   @Override

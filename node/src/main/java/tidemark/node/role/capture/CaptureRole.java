@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import tidemark.node.io.source.physical.CatalogFolder;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -55,6 +56,8 @@ public final class CaptureRole {
   private final LedgerClient ledgers;
   private final LeaderElection election;
   private final FramePush framePush;
+  private final CatalogFolder catalogFolder;
+  private final CatalogMirror catalogMirror;
   private final ElectionId electionId;
   private final AtomicReference<Optional<CatalogWatch.ScannedBacklog>> scannedBacklog =
       new AtomicReference<>(Optional.empty());
@@ -74,6 +77,8 @@ public final class CaptureRole {
     this.zooKeeper = zooKeeper;
     this.ledgers = ledgers;
     framePush = new FramePush(linkServer);
+    catalogFolder = new CatalogFolder(self.dataDir().resolve(StoredCatalogs.FOLDER));
+    catalogMirror = new CatalogMirror(catalogFolder, linkServer);
     electionId = ElectionId.of(config, self, NodeConfig.Role.CAPTURE);
 
     election =
@@ -97,10 +102,11 @@ public final class CaptureRole {
             warmUp(scope, leading);
           }
         });
-    Leadership leadership = election.lead(term);
+    Leadership leadership = awaitLead(term);
     leading.set(true);
     CaptureWarnings warnings = new CaptureWarnings();
-    Source source = Source.of(config, decoderSwitch(warnings));
+    Optional<DecoderSwitch> decoderSwitch = decoderSwitch(warnings);
+    Source source = Source.of(config, decoderSwitch);
     FullResyncWatch resyncWatch =
         new FullResyncWatch(config, this::selected, zooKeeper, leadership);
     if (electionId.partitionNumber() == 0) {
@@ -109,8 +115,27 @@ public final class CaptureRole {
     }
     term.spawnWithRetry(
         new Retry("capture", warnings::obstacle),
-        scope -> attempt(scope, leadership, source, warnings, resyncWatch));
+        scope -> attempt(scope, leadership, source, decoderSwitch, warnings, resyncWatch));
     term.join();
+  }
+
+  private Leadership awaitLead(Scope term) throws Exception {
+    Leadership leadership;
+    try (Scope spare = term.own(new Scope())) {
+      if (mayDecodePhysically()) {
+        catalogMirror.follow(
+            spare,
+            config,
+            electionId.candidates(config).stream().filter(other -> !other.equals(self)).toList());
+      }
+      leadership = election.lead(term);
+    }
+    catalogMirror.serve(term);
+    return leadership;
+  }
+
+  private boolean mayDecodePhysically() {
+    return config.decoding() != Decoding.LOGICAL && config.source() instanceof DatabaseUri;
   }
 
   /** What a new installation on the source selects. */
@@ -120,7 +145,7 @@ public final class CaptureRole {
 
   /** Must be called before this leader's warnings replace those of the last one. */
   private Optional<DecoderSwitch> decoderSwitch(CaptureWarnings warnings) throws Exception {
-    if (config.decoding() == Decoding.LOGICAL || !(config.source() instanceof DatabaseUri)) {
+    if (!mayDecodePhysically()) {
       return Optional.empty();
     }
     CaptureWarnings.Messages earlier = CaptureWarnings.read(zooKeeper);
@@ -128,7 +153,7 @@ public final class CaptureRole {
         new PhysicalDecoding(
             config.decoding(),
             earlier.decoding(),
-            self.dataDir().resolve(StoredCatalogs.FOLDER),
+            catalogFolder,
             warnings::decoding));
   }
 
@@ -137,11 +162,12 @@ public final class CaptureRole {
       Scope scope,
       Leadership leadership,
       Source source,
+      Optional<DecoderSwitch> decoderSwitch,
       CaptureWarnings warnings,
       FullResyncWatch resyncWatch)
       throws Exception {
     Config selected = config.withSelection(selected());
-    ClusterBootstrap bootstrap = new ClusterBootstrap(selected, Source.of(selected), warnings);
+    ClusterBootstrap bootstrap = new ClusterBootstrap(selected, Source.of(selected, decoderSwitch), warnings);
     Setup setup =
         electionId.partitionNumber() == 0
             ? bootstrap.prepare(scope, zooKeeper, leadership)

@@ -441,7 +441,6 @@ final class CatalogWatch {
               awaited
                       .filter(it -> it.catalogWrites().isExact() && it.altered().isEmpty())
                       .isPresent()
-                  && ddl.isShownByTheWal()
                   && probe.isIntact();
           return leftToDecoder ? Optional.empty() : scan(probe, end);
         }

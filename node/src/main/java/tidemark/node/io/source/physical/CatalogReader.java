@@ -1,5 +1,7 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.node.base.postgres.Database;
+import tidemark.node.io.source.Source;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -76,6 +78,22 @@ public final class CatalogReader {
       if (!session.connection().isClosed()) {
         session.execute("CLOSE ALL");
       }
+    }
+  }
+
+  /**
+   * Has the source flush its WAL up to the snapshot. Returns false if that is left to the next
+   * commit, since our role may not write logical messages.
+   */
+  static boolean flushWalUpTo(Session session, CatalogSnapshot snapshot) throws SQLException {
+    try {
+      session.call(Sql.load(Source.class, "force-wal-flush.sql"), snapshot.readAt().toString());
+      return true;
+    } catch (SQLException e) {
+      if (!Database.isDenied(e)) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.core.wal.tuple.UndecodableWalException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -36,7 +37,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
   private final HandoverPolicy policy = new HandoverPolicy(LONGEST_PAUSE);
   private final RateLimitedLog obstacles = new RateLimitedLog(LOG);
   private final Consumer<DecoderStatus> observer;
-  private final Path catalogFolder;
+  private final CatalogFolder catalogFolder;
   private final Decoding chosen;
 
   /**
@@ -49,7 +50,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
   public PhysicalDecoding(
       Decoding chosen,
       DecoderStatus earlier,
-      Path catalogFolder,
+      CatalogFolder catalogFolder,
       Consumer<DecoderStatus> observer) {
     this.chosen = chosen;
     this.observer = observer;
@@ -65,6 +66,19 @@ public final class PhysicalDecoding implements DecoderSwitch {
     Optional<String> obstacle = PhysicalRequirements.obstacle(source, session, chosen);
     ruleOut(obstacle);
     return obstacle.isEmpty();
+  }
+
+  @Override
+  public void slotCreated(Scope scope, Database source, String slot) {
+    try (Scope reading = scope.own(new Scope())) {
+      Session session =
+          source.open(reading, "catalogs").withNetworkTimeout(PhysicalRequirements.NETWORK_TIMEOUT);
+      if (PhysicalRequirements.obstacle(source, session, chosen).isEmpty()) {
+        FirstReading.store(reading, source, session, slot, this);
+      }
+    } catch (SQLException | UndecodableWalException e) {
+      LOG.debug("the catalogs are not stored; the first stream will find out why", e);
+    }
   }
 
   private synchronized void ruleOut(Optional<String> obstacle) {
@@ -123,7 +137,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
     report();
   }
 
-  Path catalogFolder() {
+  CatalogFolder catalogFolder() {
     return catalogFolder;
   }
 

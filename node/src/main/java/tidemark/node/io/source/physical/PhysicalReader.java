@@ -35,10 +35,9 @@ import tidemark.node.io.source.objects.SourceObjects;
  */
 final class PhysicalReader {
   private static final Logger LOG = LoggerFactory.getLogger(PhysicalReader.class);
-  private static final String FORCE_WAL_FLUSH = Sql.load(Source.class, "force-wal-flush.sql");
 
   /** A larger row is left to the walsender, whose messages can be read in pieces. */
-  private static final int LARGEST_ROW_BYTES =
+  static final int LARGEST_ROW_BYTES =
       (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   /** A walsender that keeps up reaches the catalogs' snapshot well within this time. */
@@ -139,6 +138,10 @@ final class PhysicalReader {
     try {
       decode();
     } catch (SQLException | RuntimeException | StackOverflowError | OutOfMemoryError e) {
+      if (e instanceof UndecodableWalException doubt
+          && doubt.reason() != UndecodableWalException.Reason.TOO_LARGE) {
+        stored.discard(); // They may be the cause.
+      }
       failure = Optional.of(PhysicalFailure.of("Streaming the physical WAL", e));
     } finally {
       failure =
@@ -181,36 +184,27 @@ final class PhysicalReader {
         });
   }
 
-  private void requirePrinters(Layouts layouts) {
-    Optional<String> obstacle = layouts.obstacleIn(layouts.publishedTables());
-    if (obstacle.isPresent()) {
-      stored.discard(); // They will not be followed.
-      throw new UndecodableWalException(
-          UndecodableWalException.Reason.UNSUPPORTED_TYPE, obstacle.get());
-    }
-  }
-
   /** Returns whether the stored catalogs are of use. */
-  private boolean resumeCatalogs(SlotPosition slot) {
+  private boolean resumeCatalogs(SlotPosition slot) throws SQLException, InterruptedException {
     startAt(slot, walsenderPosition);
-    catalogs = stored.resume(publications(), readFrom, deliverAfter).orElse(null);
-    return catalogs != null;
+    Optional<CatalogFollower> found = stored.resume(publications(), readFrom);
+    if (found.isPresent() && !deliverAfter.covers(found.get().provenAt())) {
+      deliverAfter = deliverAfter.max(scan(found.get(), readFrom, found.get().provenAt()));
+      found = stored.resume(publications(), readFrom);
+      found.ifPresent(CatalogFollower::takeAsProven);
+    }
+    catalogs = found.orElse(null);
+    return found.isPresent();
   }
 
   /** Also has the source flush its WAL up to their snapshot, which both decoders have to reach. */
   private void readCatalogs() throws SQLException, InterruptedException {
     CatalogSnapshot snapshot = readCatalogsWhenUnlocked();
     if (hasToCheckTypes) {
-      requirePrinters(CatalogReader.follow(snapshot).committed()); // Before any WAL is streamed.
+      // Before any WAL is streamed.
+      PhysicalRequirements.requirePrinters(CatalogReader.follow(snapshot));
     }
-    try {
-      session.call(FORCE_WAL_FLUSH, snapshot.readAt().toString());
-    } catch (SQLException e) {
-      if (!Database.isDenied(e)) {
-        throw e;
-      }
-      // Our role may not write logical messages. The next commit will do as well.
-    }
+    CatalogReader.flushWalUpTo(session, snapshot);
     Lsn holdSince = chooseStart(snapshot);
     startAt(slotPosition(), holdSince);
     catalogs = stored.begin(snapshot, readFrom);
@@ -250,20 +244,16 @@ final class PhysicalReader {
     LOG.info(
         "scanning {} MB of WAL for schema changes",
         (snapshot.readAt().bits() - slot.restart().bits()) >> 20);
-    CatalogFollower scanned = CatalogReader.follow(snapshot);
-    WalDecoder decoder =
-        WalDecoder.forScan(scanned, new Lz4Blocks(), slot.restart(), LARGEST_ROW_BYTES);
+    return scan(CatalogReader.follow(snapshot), slot.restart(), snapshot.readAt());
+  }
+
+  /** Returns the last commit after which the catalogs were as they were read. */
+  private Lsn scan(CatalogFollower follower, Lsn from, Lsn until)
+      throws SQLException, InterruptedException {
     try (Scope scanning = scope.own(new Scope())) {
-      stream(
-          scanning,
-          slot.restart(),
-          snapshot.readAt(),
-          (lsn, bytes, from, to) -> {
-            decoder.feed(lsn, bytes, from, to);
-            Invariant.check(decoder.poll() == null, "a scan has no output");
-          });
+      stream(scanning, from, until, new WalScan(follower, from, until)::take);
     }
-    return scanned.holdSince();
+    return follower.holdSince();
   }
 
   /** Passes on the WAL between two LSNs, as soon as the source's standbys have it. */
@@ -323,9 +313,6 @@ final class PhysicalReader {
         }
       }
     } catch (UndecodableWalException doubt) {
-      if (doubt.reason() != UndecodableWalException.Reason.TOO_LARGE) {
-        stored.discard(); // They may be the cause.
-      }
       queuePosition(decoder);
       throw doubt;
     }
@@ -385,7 +372,7 @@ final class PhysicalReader {
   private void publishProgress(boolean blocked) {
     if (hasToCheckTypes && (blocked || decoded.covers(deliverAfter))) {
       hasToCheckTypes = false;
-      requirePrinters(catalogs.committed());
+      PhysicalRequirements.requirePrinters(catalogs);
     }
     if (!atWork) {
       progress = Optional.of(new HandoverPolicy.Candidate(deliverAfter, decoded, blocked));

@@ -1,5 +1,8 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.core.wal.catalog.Layouts;
+import tidemark.core.wal.CatalogFollower;
+import java.time.Duration;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,8 @@ import tidemark.node.base.task.Scope;
 
 /** What the physical decoder needs of a source. Each obstacle is a sentence for the operator. */
 final class PhysicalRequirements {
+  static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Map<String, String> AS_STANDBY =
       Map.of("replication", "true", "preferQueryMode", "simple");
 
@@ -59,13 +64,27 @@ final class PhysicalRequirements {
   /** Asks for the stream at the end of the WAL, and reads none of it. */
   static Optional<String> streamObstacle(Database source) {
     try (Scope scope = new Scope()) {
-      Session session =
-          source.open(
-              scope, "check", Map.of("replication", "database", "preferQueryMode", "simple"));
+      Session session = openForStreaming(scope, source);
       new PhysicalWalStream(session).start(session.lsn("SELECT pg_current_wal_flush_lsn()"));
       return Optional.empty();
     } catch (SQLException e) {
       return Optional.of(PhysicalFailure.of("Streaming the physical WAL", e).reason());
+    }
+  }
+
+  static Session openForStreaming(Scope scope, Database source) throws SQLException {
+    return source
+        .open(scope, "check", Map.of("replication", "database", "preferQueryMode", "simple"))
+        .withNetworkTimeout(NETWORK_TIMEOUT);
+  }
+
+  /** Throws unless all rows of the published tables can be printed. */
+  static void requirePrinters(CatalogFollower catalogs) {
+    Layouts layouts = catalogs.committed();
+    Optional<String> obstacle = layouts.obstacleIn(layouts.publishedTables());
+    if (obstacle.isPresent()) {
+      throw new UndecodableWalException(
+          UndecodableWalException.Reason.UNSUPPORTED_TYPE, obstacle.get());
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.io.source.physical;
 
+import java.util.NavigableSet;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
@@ -21,8 +22,7 @@ import tidemark.core.wal.catalog.CatalogSnapshot;
 
 /**
  * Keeps the followed catalogs in a folder, because a decoder that starts again needs them as they
- * were at the slot's {@code restart_lsn}, and the source shows only the present. Each {@link
- * CatalogLog} is named by the LSN from which it has all records.
+ * were at the slot's {@code restart_lsn}, and the source shows only the present.
  *
  * <p>They are only a cache. Without them, the walsender decodes a backlog up to its last DDL.
  */
@@ -45,7 +45,7 @@ public final class StoredCatalogs implements AutoCloseable {
     void run() throws IOException;
   }
 
-  private final Path folder;
+  private final CatalogFolder folder;
   private final long usualRecordBytes;
 
   /** Null while nothing is stored. */
@@ -58,35 +58,37 @@ public final class StoredCatalogs implements AutoCloseable {
   /** The start of the last record that the log had when it was opened. */
   private long storedUpTo;
 
-  public StoredCatalogs(Path folder) {
+  public StoredCatalogs(CatalogFolder folder) {
     this(folder, USUAL_RECORD_BYTES);
   }
 
-  public StoredCatalogs(Path folder, long usualRecordBytes) {
+  public StoredCatalogs(CatalogFolder folder, long usualRecordBytes) {
     this.folder = folder;
     this.usualRecordBytes = usualRecordBytes;
   }
 
   /**
-   * The catalogs as of {@code readFrom}, if they are stored and the WAL up to {@code deliverAfter}
-   * can show that they are this source's. What the follower then reads is stored too.
+   * The catalogs as of {@code readFrom}, if they are stored. The WAL has yet to {@linkplain
+   * CatalogFollower#provenAt show} that they are this source's. What the follower then reads is
+   * stored too.
    */
-  public synchronized Optional<CatalogFollower> resume(
-      List<String> publications, Lsn readFrom, Lsn deliverAfter) {
+  public synchronized Optional<CatalogFollower> resume(List<String> publications, Lsn readFrom) {
+    closeLog();
     try {
-      NavigableMap<Lsn, Path> logs = logs();
-      Lsn begin = logs.floorKey(readFrom);
+      NavigableSet<Lsn> logs = folder.logs();
+      Lsn begin = logs.floor(readFrom);
       if (closed || begin == null) {
         return Optional.empty();
       }
-      log = new CatalogLog(logs.get(begin));
+      log = new CatalogLog(folder.fileOf(begin));
       Optional<CatalogFollower> follower =
           log.readSnapshot()
               .filter(snapshot -> snapshot.publications().equals(publications))
               .map(CatalogReader::follow);
       snapshotBytes = log.position();
-      if (follower.isPresent() && replay(follower.get(), readFrom, deliverAfter)) {
-        delete(logs.tailMap(begin, false));
+      if (follower.isPresent() && replay(follower.get(), readFrom)) {
+        folder.delete(logs.tailSet(begin, false));
+        folder.wasCut();
         follower.get().logTo(this::append);
         return follower;
       }
@@ -116,11 +118,10 @@ public final class StoredCatalogs implements AutoCloseable {
     recordBytes = 0;
     store(
         () -> {
-          NavigableMap<Lsn, Path> logs = logs();
-          Lsn needed = logs.floorKey(restart);
-          delete(logs.headMap(needed == null ? Lsn.ZERO : needed, false));
-          if (logs.size() >= MAX_LOGS) {
-            delete(logs.headMap(logs.firstKey(), true));
+          Lsn needed = folder.logs().floor(restart);
+          folder.delete(folder.logs().headSet(needed == null ? Lsn.ZERO : needed));
+          if (folder.logs().size() >= MAX_LOGS) {
+            folder.delete(List.of(folder.logs().first()));
           }
           beginLog(snapshot, snapshot.readAt());
         });
@@ -129,17 +130,17 @@ public final class StoredCatalogs implements AutoCloseable {
   /** The next decoder will read the catalogs from the source. */
   public synchronized void discard() {
     closeLog();
-    store(() -> delete(logs()));
+    store(() -> folder.delete(folder.logs()));
+    folder.wasCut();
   }
 
-  private boolean replay(CatalogFollower follower, Lsn readFrom, Lsn deliverAfter)
-      throws IOException {
+  private boolean replay(CatalogFollower follower, Lsn readFrom) throws IOException {
     boolean proven = false;
     boolean expects = false;
     storedUpTo = 0;
     while (!proven || !expects) {
       FollowedRecord record = log.readRecord().orElse(null);
-      if (record == null || record.start() > deliverAfter.bits()) {
+      if (record == null) {
         return false;
       } else if (record.start() < readFrom.bits()) {
         follower.replay(record);
@@ -157,11 +158,7 @@ public final class StoredCatalogs implements AutoCloseable {
 
   private void beginLog(CatalogSnapshot snapshot, Lsn begin) throws IOException {
     closeLog();
-    Files.createDirectories(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path path = folder.resolve(HexFormat.of().toHexDigits(begin.bits()));
-    Files.deleteIfExists(path);
-    log = new CatalogLog(path);
+    log = new CatalogLog(folder.newFileOf(begin));
     log.write(snapshot);
     snapshotBytes = log.position();
     recordBytes = 0;
@@ -191,27 +188,6 @@ public final class StoredCatalogs implements AutoCloseable {
           folder,
           e.toString());
       closeLog();
-    }
-  }
-
-  private NavigableMap<Lsn, Path> logs() throws IOException {
-    NavigableMap<Lsn, Path> logs = new TreeMap<>();
-    if (Files.isDirectory(folder)) {
-      try (Stream<Path> files = Files.list(folder)) {
-        files
-            .map(file -> file.getFileName().toString())
-            .filter(name -> name.matches("\\p{XDigit}{16}"))
-            .forEach(
-                name ->
-                    logs.put(new Lsn(HexFormat.fromHexDigitsToLong(name)), folder.resolve(name)));
-      }
-    }
-    return logs;
-  }
-
-  private static void delete(NavigableMap<Lsn, Path> logs) throws IOException {
-    while (!logs.isEmpty()) {
-      Files.delete(logs.pollFirstEntry().getValue());
     }
   }
 

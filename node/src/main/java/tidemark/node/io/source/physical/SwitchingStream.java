@@ -34,7 +34,7 @@ final class SwitchingStream implements Source.Stream {
    * For so long a new stream takes nothing from the walsender, if the physical decoder can do
    * without: only that one sees all DDL.
    */
-  private static final Duration HEAD_START = Duration.ofSeconds(10);
+  private static final Duration HEAD_START = Duration.ofSeconds(30);
 
   private static final Duration HEAD_START_POLL = Duration.ofMillis(2);
 
