@@ -55,12 +55,16 @@ final class OpenTransactions {
       requireRoom(topLevel.size(), MAX_TRANSACTIONS, "transactions");
       transaction = new OpenTransaction(xid, memory);
       if (isPast.test(xid)) {
-        transaction.markUndecodable(
-            xid, notDecoded); // Saves decoding rows that nobody will receive.
+        skipRowsOf(transaction);
       }
       topLevel.put(xid, transaction);
     }
     return transaction;
+  }
+
+  /** Saves decoding rows that nobody will receive. */
+  void skipRowsOf(OpenTransaction transaction) {
+    transaction.markUndecodable(transaction.xid(), notDecoded);
   }
 
   /** The record is the first of a subtransaction. */

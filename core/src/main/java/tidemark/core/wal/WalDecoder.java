@@ -1,5 +1,9 @@
 package tidemark.core.wal;
 
+import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -54,9 +58,15 @@ public final class WalDecoder {
   private final int database;
   private final long deliverAfter;
   private long decodedUpTo;
+  private IntPredicate expectedAtStart = xid -> true;
+
+  /** The large transactions whose rows were let go, until the WAL is read to the start. */
+  private final Set<Integer> letGo = new HashSet<>();
 
   /** Why decoding has stopped, or null. */
   private UndecodableWalException undecodable;
+
+  private RereadNeededException rereadNeeded;
 
   /**
    * The catalogs' snapshot must not include any schema change that commits after {@code
@@ -111,6 +121,15 @@ public final class WalDecoder {
   }
 
   /**
+   * Says which transactions are likely to be open at {@code deliverAfter}. No other is streamed
+   * before there, since it may have been delivered already. If a large one is open after all,
+   * {@link #poll} takes back what it has streamed, and throws {@link RereadNeededException}.
+   */
+  public void expectAtStart(IntPredicate open) {
+    expectedAtStart = open;
+  }
+
+  /**
    * Gives the decoder the next piece of WAL, of any size. The array must stay as it is until {@link
    * #poll} has returned null, and no other piece may be fed before that.
    */
@@ -142,11 +161,15 @@ public final class WalDecoder {
     }
     try {
       while (output.isEmpty()) {
+        if (rereadNeeded != null) {
+          throw rereadNeeded;
+        }
         decodedUpTo = Math.max(decodedUpTo, reader.recordEnd());
         if (!reader.advance()) {
           return null;
+        } else if (letGo.isEmpty() || reader.recordEnd() <= deliverAfter || canStart()) {
+          decode(reader.record());
         }
-        decode(reader.record());
       }
     } catch (UndecodableWalException e) {
       undecodable = e;
@@ -212,11 +235,33 @@ public final class WalDecoder {
     if (transaction != null
         && transaction.changeBytes()
             >= (transaction.isStreamed() ? LATER_BLOCK_BYTES : FIRST_BLOCK_BYTES)) {
-      output.stream(transaction);
+      stream(transaction);
     }
     while (transactions.memory().changes > MAX_BUFFERED_BYTES) {
-      output.stream(transactions.largest());
+      stream(transactions.largest());
     }
+  }
+
+  private void stream(OpenTransaction transaction) {
+    if (reader.recordEnd() > deliverAfter || expectedAtStart.test(transaction.xid())) {
+      output.stream(transaction);
+    } else {
+      letGo.add(transaction.xid());
+      transaction.takeChanges();
+      transactions.skipRowsOf(transaction);
+    }
+  }
+
+  private boolean canStart() {
+    letGo.removeIf(xid -> transactions.find(xid) == null);
+    if (!letGo.isEmpty()) {
+      List<OpenTransaction> open = List.copyOf(transactions.all());
+      rereadNeeded =
+          new RereadNeededException(
+              open.stream().map(OpenTransaction::xid).collect(Collectors.toSet()));
+      open.forEach(this::discard);
+    }
+    return letGo.isEmpty();
   }
 
   private void transactionRecord(WalRecord record) {

@@ -1,5 +1,7 @@
 package tidemark.core.wal;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import java.util.function.IntPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.core.wal.SyntheticCatalogs.tableRow;
@@ -128,6 +130,33 @@ class WalDecoderStartTest {
     decoder = WalDecoder.forScan(catalogs, NO_LZ4, START, catalogs.readAt(), 1 << 20);
     assertThat(tags(START, wal.take())).isEmpty();
     assertThat(catalogs.holdSince()).isEqualTo(changed);
+  }
+
+  @Test
+  void aLargeTransactionThatWasDeliveredIsNotStreamedAgain() {
+    assertThat(afterLargeTransaction(xid -> false, commit(10), insert(20, 0, 1), commit(20)))
+        .isEqualTo("RIC");
+  }
+
+  @Test
+  void aLargeTransactionThatIsOpenAtTheStartAfterAllIsReadAgain() {
+    RereadNeededException reread =
+        catchThrowableOfType(
+            RereadNeededException.class,
+            () -> afterLargeTransaction(xid -> false, commit(9), commit(10)));
+    assertThat(afterLargeTransaction(reread.openAtStart(), commit(9), commit(10)))
+        .isEqualTo("R" + "I".repeat(2000) + "C");
+  }
+
+  /** Transaction 10 writes 2 MB, and delivery starts after {@code last}. */
+  private String afterLargeTransaction(IntPredicate expected, Draft last, Draft... after) {
+    SyntheticWal wal = new SyntheticWal();
+    IntStream.range(0, 2000).forEach(row -> wal.append(insert(10, 0, 1000)));
+    wal.append(last);
+    decoder = new WalDecoder(SyntheticCatalogs.follower(), NO_LZ4, START, wal.end(), 1 << 20);
+    decoder.expectAtStart(expected);
+    List.of(after).forEach(wal::append);
+    return tags(START, wal.take());
   }
 
   private String decode(Visibility snapshot, List<Draft> before, Draft... after) {

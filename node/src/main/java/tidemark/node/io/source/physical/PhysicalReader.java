@@ -1,5 +1,9 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.core.wal.catalog.FollowedCatalogs;
+import tidemark.core.wal.RereadNeededException;
+import tidemark.core.log.XidSnapshot;
+import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -165,14 +169,26 @@ final class PhysicalReader {
     if (!resumed) {
       readCatalogs();
     }
-
-    WalDecoder decoder =
-        new WalDecoder(catalogs, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
     SecondReading second = new SecondReading(access.openSecondReading(scope));
     secondReading = Optional.of(second);
     scope.spawn("second reading", second::run);
+    XidSnapshot ended = XidSnapshot.parse(session.text("SELECT pg_current_snapshot()::text"));
+    try (Scope first = scope.own(new Scope())) {
+      deliver(first, xid -> !ended.sees(xid));
+    } catch (RereadNeededException e) {
+      catalogs = stored.resume(publications(), readFrom).orElseThrow(() -> FollowedCatalogs.lost("they are not stored, and " + e.getMessage()));
+      catalogs.takeAsProven();
+      deliver(scope, e.openAtStart());
+    }
+  }
+
+  private void deliver(Scope owner, IntPredicate openAtStart)
+      throws SQLException, InterruptedException {
+    WalDecoder decoder =
+        new WalDecoder(catalogs, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
+    decoder.expectAtStart(openAtStart);
     stream(
-        scope,
+        owner,
         readFrom,
         Lsn.MAX,
         (lsn, bytes, from, to) -> {
