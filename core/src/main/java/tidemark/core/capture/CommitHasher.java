@@ -1,6 +1,5 @@
 package tidemark.core.capture;
 
-import tidemark.core.schema.TypeOid;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.TypeOid;
 import tidemark.core.source.WalEvent;
 
 /**

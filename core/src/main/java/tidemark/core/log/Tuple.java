@@ -1,10 +1,10 @@
 package tidemark.core.log;
 
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -215,7 +215,9 @@ public final class Tuple {
 
   public void addTo(Checksum checksum, BitSet leftOut) {
     int from = starts[0];
-    for (int gap = leftOut.nextSetBit(0); gap >= 0 && gap < columns(); gap = leftOut.nextSetBit(gap + 1)) {
+    for (int gap = leftOut.nextSetBit(0);
+        gap >= 0 && gap < columns();
+        gap = leftOut.nextSetBit(gap + 1)) {
       checksum.update(bytes, from, starts[gap] - from);
       from = to(gap);
     }

@@ -1,12 +1,12 @@
 package tidemark.core.wal;
 
-import java.util.stream.Collectors;
-import java.util.function.IntPredicate;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.AlteredObject;
 import tidemark.core.source.SourceEvent;

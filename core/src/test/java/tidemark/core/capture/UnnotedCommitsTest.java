@@ -1,11 +1,10 @@
 package tidemark.core.capture;
 
-import tidemark.core.schema.TypeOid;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Frame;
@@ -13,6 +12,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.TypeOid;
 import tidemark.core.source.WalEvent;
 
 class UnnotedCommitsTest {

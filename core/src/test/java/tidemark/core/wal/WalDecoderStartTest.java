@@ -1,9 +1,8 @@
 package tidemark.core.wal;
 
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import java.util.function.IntPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static tidemark.core.wal.SyntheticCatalogs.tableRow;
 import static tidemark.core.wal.SyntheticWal.NO_LZ4;
 import static tidemark.core.wal.SyntheticWal.PG_CLASS;
@@ -18,6 +17,7 @@ import static tidemark.core.wal.SyntheticWal.runningTransactions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;

@@ -71,7 +71,8 @@ class BacklogTest {
   @Test
   void aLargeTransactionIsLeftToTheWalsender() {
     try (Postgres server = Postgres.start();
-        Replication replication = Pairing.NEW_TO_OLD.start(create(server), Replication::logical).replication()) {
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(create(server), Replication::logical).replication()) {
       Database source = replication.source();
       replication.catchUp();
       replication.run().kill();
@@ -90,7 +91,8 @@ class BacklogTest {
   @Test
   void afterAStopInALargeTransactionNoDecoderIsTried() throws SQLException {
     try (Postgres server = Postgres.start();
-        Replication replication = Pairing.NEW_TO_OLD.start(create(server), Replication::logical).replication();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(create(server), Replication::logical).replication();
         Connection connection = replication.source().connect();
         Statement open = connection.createStatement()) {
       Database source = replication.source();

@@ -1,13 +1,5 @@
 package tidemark.it.source;
 
-import tidemark.lab.rig.LocalCluster;
-import tidemark.lab.rig.ClusterShape;
-import tidemark.lab.rig.ChildProcess;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashCode;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
@@ -16,6 +8,8 @@ import static tidemark.it.source.Sources.createSource;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -25,10 +19,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +40,10 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.it.fixture.SteadyWriter;
 import tidemark.it.fixture.Transfers;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
 import tidemark.lab.rig.Scratch;
@@ -61,7 +61,8 @@ class PhysicalDecodingTest {
   private static final String PHYSICAL_READER =
       "SELECT pid FROM pg_stat_replication WHERE application_name ^@ 'tidemark physical'";
 
-  private static final Pattern TAKEOVER = Pattern.compile("the physical decoder takes over at (\\S+)");
+  private static final Pattern TAKEOVER =
+      Pattern.compile("the physical decoder takes over at (\\S+)");
 
   /** A row with a value that only the walsender can print. */
   private static final String DOUBT = "INSERT INTO notes (body, seen) VALUES ('%s', '10:20:')";
@@ -333,7 +334,8 @@ class PhysicalDecodingTest {
         cluster.nodesWith("capture").forEach(ChildProcess::kill);
       }
       ChildProcess spare =
-          cluster.node(TAKEOVER.matcher(cluster.node("capture1").log()).find() ? "capture2" : "capture1");
+          cluster.node(
+              TAKEOVER.matcher(cluster.node("capture1").log()).find() ? "capture2" : "capture1");
       int logged = spare.log().length();
       Lsn backlog = replication.sourceLsn();
       replication
@@ -353,7 +355,8 @@ class PhysicalDecodingTest {
     Map<String, HashCode> logs = new HashMap<>();
     try (Stream<Path> files = Files.list(cluster.dataFolder(node).resolve(StoredCatalogs.FOLDER))) {
       for (Path file : files.toList()) {
-        logs.put(file.getFileName().toString(), Hashing.sha256().hashBytes(Files.readAllBytes(file)));
+        logs.put(
+            file.getFileName().toString(), Hashing.sha256().hashBytes(Files.readAllBytes(file)));
       }
     } catch (IOException e) {
       throw new AssertionError("the stored catalogs are missing or changing", e);

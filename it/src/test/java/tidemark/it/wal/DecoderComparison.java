@@ -1,6 +1,5 @@
 package tidemark.it.wal;
 
-import tidemark.node.io.source.physical.CatalogFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -36,6 +35,7 @@ import tidemark.lab.rig.Scratch;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.physical.CatalogFolder;
 import tidemark.node.io.source.physical.CatalogReader;
 import tidemark.node.io.source.physical.Lz4Blocks;
 import tidemark.node.io.source.physical.StoredCatalogs;

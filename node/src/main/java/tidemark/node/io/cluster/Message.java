@@ -121,7 +121,8 @@ public sealed interface Message {
    *
    * @param logs all that the leader has
    */
-  record CatalogsPiece(List<Lsn> logs, Lsn log, long offset, ByteBuffer content) implements Message {
+  record CatalogsPiece(List<Lsn> logs, Lsn log, long offset, ByteBuffer content)
+      implements Message {
     public CatalogsPiece(List<Lsn> logs, Lsn log, long offset, byte[] bytes) {
       this(logs, log, offset, ByteBuffer.wrap(bytes));
     }

@@ -92,7 +92,12 @@ final class MessageCodec {
           case 'C' -> new Message.ApplyLimits(in.list(MessageCodec::assignmentLimit));
           case 'R' -> new Message.ApplyProgress(in.list(MessageCodec::assignmentProgress));
           case 'k' -> new Message.CatalogsHello();
-          case 'K' -> new Message.CatalogsPiece(in.list(from -> new Lsn(from.int64())), new Lsn(in.int64()), in.varint(), in.block());
+          case 'K' ->
+              new Message.CatalogsPiece(
+                  in.list(from -> new Lsn(from.int64())),
+                  new Lsn(in.int64()),
+                  in.varint(),
+                  in.block());
           case 'f' -> new Message.PushHello(in.int64());
           case 'n' -> new Message.WantedChannels(in.list(ByteReader::int16));
           case 'F' -> new Message.PushedFrames(in.list(from -> Frame.decode(from.block())));

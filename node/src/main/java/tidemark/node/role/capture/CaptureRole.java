@@ -1,6 +1,5 @@
 package tidemark.node.role.capture;
 
-import tidemark.node.io.source.physical.CatalogFolder;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +37,7 @@ import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.sequence.SequenceWatch;
 import tidemark.node.io.source.DecoderSwitch;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.physical.CatalogFolder;
 import tidemark.node.io.source.physical.PhysicalDecoding;
 import tidemark.node.io.source.physical.StoredCatalogs;
 
@@ -151,10 +151,7 @@ public final class CaptureRole {
     CaptureWarnings.Messages earlier = CaptureWarnings.read(zooKeeper);
     return Optional.of(
         new PhysicalDecoding(
-            config.decoding(),
-            earlier.decoding(),
-            catalogFolder,
-            warnings::decoding));
+            config.decoding(), earlier.decoding(), catalogFolder, warnings::decoding));
   }
 
   /** One attempt, which runs until something in its scope fails. */
@@ -167,7 +164,8 @@ public final class CaptureRole {
       FullResyncWatch resyncWatch)
       throws Exception {
     Config selected = config.withSelection(selected());
-    ClusterBootstrap bootstrap = new ClusterBootstrap(selected, Source.of(selected, decoderSwitch), warnings);
+    ClusterBootstrap bootstrap =
+        new ClusterBootstrap(selected, Source.of(selected, decoderSwitch), warnings);
     Setup setup =
         electionId.partitionNumber() == 0
             ? bootstrap.prepare(scope, zooKeeper, leadership)

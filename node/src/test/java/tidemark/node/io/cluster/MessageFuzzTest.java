@@ -78,7 +78,8 @@ class MessageFuzzTest {
                     List.of(new ResolvedLsn(TIMED_LSN, Lsn.ZERO), ResolvedLsn.NONE),
                     PROBLEMS))),
         new Message.CatalogsHello(),
-        new Message.CatalogsPiece(List.of(TIMED_LSN.lsn()), TIMED_LSN.lsn(), 300, new byte[] {1, 2}),
+        new Message.CatalogsPiece(
+            List.of(TIMED_LSN.lsn()), TIMED_LSN.lsn(), 300, new byte[] {1, 2}),
         new Message.PushHello(-5),
         new Message.WantedChannels(List.of(0, 999)),
         new Message.PushedFrames(

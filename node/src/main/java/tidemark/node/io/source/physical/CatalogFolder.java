@@ -51,6 +51,7 @@ public final class CatalogFolder {
   public void delete(Collection<Lsn> logs) throws IOException {
     for (Lsn log : logs) {
       Files.delete(fileOf(log));
+      wasCut(); // Its name may come again.
     }
   }
 
@@ -59,7 +60,7 @@ public final class CatalogFolder {
     cuts.incrementAndGet();
   }
 
-  /** While this stays the same, logs only grow or go. */
+  /** While this stays the same, logs only grow. */
   public long cuts() {
     return cuts.get();
   }

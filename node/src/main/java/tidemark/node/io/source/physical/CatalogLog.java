@@ -20,12 +20,17 @@ import tidemark.core.wal.catalog.CatalogSnapshotCodec;
  * A file with a snapshot of the source's catalogs, and the records that were followed after it.
  * Each entry has a length and a checksum. Nothing is synced, so the file ends at the first entry
  * that is not whole.
+ *
+ * <p>Writing goes on after the last entry that was read. What follows there stays for as long as
+ * the same is written again. Otherwise it is of a history that the source has lost, and goes.
  */
 final class CatalogLog implements Closeable {
   private final FileChannel file;
+  private final Runnable wasCut;
 
   /** Opens it at its beginning, and creates it if necessary. */
-  CatalogLog(Path path) throws IOException {
+  CatalogLog(Path path, Runnable wasCut) throws IOException {
+    this.wasCut = wasCut;
     file =
         FileChannel.open(
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -59,18 +64,22 @@ final class CatalogLog implements Closeable {
     return file.position();
   }
 
-  /** Drops what follows the last entry that was read. */
-  void truncate() throws IOException {
-    file.truncate(file.position()).force(true);
-  }
-
   private void writeEntry(ByteWriter entry) throws IOException {
     byte[] bytes = entry.withChecksum();
-    ByteBuffer[] buffers = {
-      ByteBuffer.allocate(Integer.BYTES).putInt(0, bytes.length), ByteBuffer.wrap(bytes)
-    };
-    while (buffers[1].hasRemaining()) {
-      file.write(buffers);
+    ByteBuffer whole = ByteBuffer.allocate(Integer.BYTES + bytes.length);
+    whole.putInt(bytes.length).put(bytes).flip();
+    long at = file.position();
+    if (at < file.size()) {
+      ByteBuffer found = ByteBuffer.allocate(whole.limit());
+      IOUtils.read(file, found);
+      if (found.flip().equals(whole)) {
+        return;
+      }
+      file.truncate(at).force(true);
+      wasCut.run();
+    }
+    while (whole.hasRemaining()) {
+      file.write(whole);
     }
   }
 

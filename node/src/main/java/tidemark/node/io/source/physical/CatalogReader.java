@@ -1,7 +1,5 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.node.base.postgres.Database;
-import tidemark.node.io.source.Source;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -23,8 +21,10 @@ import tidemark.core.wal.catalog.FollowedCatalogs;
 import tidemark.core.wal.tuple.RelationFile;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.source.Source;
 
 /**
  * Reads the catalogs that the physical decoder follows, in one snapshot. It needs no privilege and

@@ -33,7 +33,8 @@ final class FirstReading {
         new PhysicalWalStream(PhysicalRequirements.openForStreaming(scope, source));
     wal.start(restart);
     while (!scan.hasEnded()) {
-      wal.next().ifPresent(piece -> scan.take(piece.lsn(), piece.bytes(), piece.from(), piece.to()));
+      wal.next()
+          .ifPresent(piece -> scan.take(piece.lsn(), piece.bytes(), piece.from(), piece.to()));
     }
   }
 }

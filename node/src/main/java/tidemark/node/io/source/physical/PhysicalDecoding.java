@@ -1,7 +1,5 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.core.wal.tuple.UndecodableWalException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
@@ -11,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.log.Lsn;
+import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Decoding;
 import tidemark.node.base.postgres.Database;

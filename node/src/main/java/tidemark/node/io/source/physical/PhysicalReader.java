@@ -1,9 +1,5 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.core.wal.catalog.FollowedCatalogs;
-import tidemark.core.wal.RereadNeededException;
-import tidemark.core.log.XidSnapshot;
-import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -11,22 +7,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.Invariant;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.XidSnapshot;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.core.wal.CatalogFollower;
 import tidemark.core.wal.PendingEvent;
+import tidemark.core.wal.RereadNeededException;
 import tidemark.core.wal.WalDecoder;
 import tidemark.core.wal.catalog.CatalogSnapshot;
-import tidemark.core.wal.catalog.Layouts;
+import tidemark.core.wal.catalog.FollowedCatalogs;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SlotAccess;
 import tidemark.node.io.source.Source;
@@ -176,7 +173,11 @@ final class PhysicalReader {
     try (Scope first = scope.own(new Scope())) {
       deliver(first, xid -> !ended.sees(xid));
     } catch (RereadNeededException e) {
-      catalogs = stored.resume(publications(), readFrom).orElseThrow(() -> FollowedCatalogs.lost("they are not stored, and " + e.getMessage()));
+      catalogs =
+          stored
+              .resume(publications(), readFrom)
+              .orElseThrow(
+                  () -> FollowedCatalogs.lost("they are not stored, and " + e.getMessage()));
       catalogs.takeAsProven();
       deliver(scope, e.openAtStart());
     }

@@ -1,13 +1,13 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.core.wal.catalog.Layouts;
-import tidemark.core.wal.CatalogFollower;
-import java.time.Duration;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.handover.CheckedReleases;
+import tidemark.core.wal.CatalogFollower;
+import tidemark.core.wal.catalog.Layouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.node.base.config.Decoding;
 import tidemark.node.base.postgres.Database;

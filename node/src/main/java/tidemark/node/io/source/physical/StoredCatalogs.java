@@ -1,17 +1,10 @@
 package tidemark.node.io.source.physical;
 
-import java.util.NavigableSet;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +45,7 @@ public final class StoredCatalogs implements AutoCloseable {
   private CatalogLog log;
 
   private boolean closed;
+  private boolean hasProof;
   private long snapshotBytes;
   private long recordBytes;
 
@@ -80,7 +74,7 @@ public final class StoredCatalogs implements AutoCloseable {
       if (closed || begin == null) {
         return Optional.empty();
       }
-      log = new CatalogLog(folder.fileOf(begin));
+      log = new CatalogLog(folder.fileOf(begin), folder::wasCut);
       Optional<CatalogFollower> follower =
           log.readSnapshot()
               .filter(snapshot -> snapshot.publications().equals(publications))
@@ -88,10 +82,10 @@ public final class StoredCatalogs implements AutoCloseable {
       snapshotBytes = log.position();
       if (follower.isPresent() && replay(follower.get(), readFrom)) {
         folder.delete(logs.tailSet(begin, false));
-        folder.wasCut();
         follower.get().logTo(this::append);
         return follower;
       }
+      LOG.info("the catalogs in {} do not reach the slot's restart_lsn, {}", folder, readFrom);
     } catch (IOException | RuntimeException e) {
       LOG.info("the catalogs in {} are of no use: {}", folder, e.toString());
     }
@@ -131,7 +125,6 @@ public final class StoredCatalogs implements AutoCloseable {
   public synchronized void discard() {
     closeLog();
     store(() -> folder.delete(folder.logs()));
-    folder.wasCut();
   }
 
   private boolean replay(CatalogFollower follower, Lsn readFrom) throws IOException {
@@ -152,24 +145,25 @@ public final class StoredCatalogs implements AutoCloseable {
       storedUpTo = Math.max(storedUpTo, record.start() - (record.isProof() ? 1 : 0));
     }
     recordBytes = log.position() - snapshotBytes;
-    log.truncate(); // The rest may be of a history that the source has lost.
+    hasProof = true;
     return true;
   }
 
   private void beginLog(CatalogSnapshot snapshot, Lsn begin) throws IOException {
     closeLog();
-    log = new CatalogLog(folder.newFileOf(begin));
+    log = new CatalogLog(folder.newFileOf(begin), folder::wasCut);
     log.write(snapshot);
     snapshotBytes = log.position();
     recordBytes = 0;
     storedUpTo = 0;
+    hasProof = false;
   }
 
   private synchronized void append(FollowedRecord record) {
     recordBytes += record.bytes().length;
     if (recordBytes > MAX_LOG_BYTES) {
       closeLog();
-    } else if (log != null && record.start() > storedUpTo) {
+    } else if (log != null && record.start() > storedUpTo && !(hasProof && record.isProof())) {
       store(() -> log.write(record));
     }
   }

@@ -13,7 +13,8 @@ final class WalScan {
 
   WalScan(CatalogFollower follower, Lsn from, Lsn until) {
     decoder =
-        WalDecoder.forScan(follower, new Lz4Blocks(), from, until, PhysicalReader.LARGEST_ROW_BYTES);
+        WalDecoder.forScan(
+            follower, new Lz4Blocks(), from, until, PhysicalReader.LARGEST_ROW_BYTES);
     position = from.bits();
     end = until.bits();
   }
