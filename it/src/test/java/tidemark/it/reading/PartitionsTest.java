@@ -71,8 +71,19 @@ class PartitionsTest {
         assertThat(answer(report, "SELECT sum(amount) FROM feb")).isEqualTo("16");
         assertThat(answer(report, TOTAL)).isEqualTo("15");
         change(replication, "ALTER TABLE postings DETACH PARTITION old", "62");
+        assertThat(answer(report, TOTAL)).isEqualTo("15");
+        latest.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + TOTAL);
+        change(
+            replication,
+            "DROP TABLE rest; CREATE TABLE rest PARTITION OF postings DEFAULT; INSERT INTO rest VALUES (NULL, '', 0)",
+            "30");
+        assertThat(answer(latest, TOTAL)).isEqualTo("62");
+        assertThat(answer(latest, "TABLE total")).isEqualTo("62");
+        change(replication, "UPDATE rest SET amount = 32", "62");
+        assertThat(answer(report, TOTAL)).isEqualTo("15");
         assertThat(answer(report, "FETCH running")).isEqualTo("15");
       }
+      showsADetachedPartitionAsItWasOrRefuses(replication);
       change(
           replication,
           "ALTER TABLE postings DETACH PARTITION feb; UPDATE feb SET day = '2029-01-01';"
@@ -80,6 +91,32 @@ class PartitionsTest {
           "62");
       assertThat(scanned(replication, "day > '2028-01-01'")).containsExactly("feb", "rest");
       getTheSourcesIndexesAndDeclaredOnes(replication);
+    }
+  }
+
+  private static void showsADetachedPartitionAsItWasOrRefuses(Replication replication)
+      throws SQLException {
+    change(
+        replication,
+        "CREATE TABLE mar PARTITION OF postings FOR VALUES FROM ('2027-03-01') TO ('2027-04-01'); INSERT INTO mar VALUES ('2027-03-01', '', 64)",
+        "126");
+    try (Connection connection = replication.replica().connect();
+        Statement report = connection.createStatement()) {
+      report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT; SAVEPOINT unlocked");
+      change(replication, "ALTER TABLE postings DETACH PARTITION mar", "62");
+      change(
+          replication,
+          "ALTER TABLE mar RENAME amount TO was; ALTER TABLE mar ADD amount int",
+          "62");
+      assertThat(answer(report, TOTAL)).isEqualTo("126");
+      report.execute("ROLLBACK TO unlocked");
+      change(replication, "DROP TABLE mar", "62");
+      replication.awaitRows(
+          replication.replica(),
+          "SELECT count(*) FROM pg_class WHERE relname ~ '^versions_(mar|rest)_'",
+          "1");
+      assertThat(answer(report, TOTAL + " WHERE day < '2027-03-01'")).isEqualTo("30");
+      assertThat(answer(report, TOTAL)).isEqualTo("40001");
     }
   }
 

@@ -40,7 +40,7 @@ record InstalledSchema(Map<String, String> definitions) {
           row.replaceAll("tidemark_[0-9a-f]{12}_\\d+", "tidemark_ID")
               // The LSN from which a view answers.
               .replaceAll(
-                  "((readable|readable_planning)\\('[^']*'::text, |lowest_planning\\()[(']\\d+[)']",
+                  "((readable|readable_planning)\\('[^']*'::text, |lowest_planning\\(|GREATEST\\([\\w.]+, )[(']\\d+[)']",
                   "$1LSN")
               // A parent gets its partitions' bounds by a schema change, and so has such an LSN.
               .replaceAll(

@@ -451,6 +451,7 @@ public final class Installation {
             "make_private",
             ReaderSchema.privileges());
     return Sql.template(Installation.class, "install.sql", values)
+        + ReaderSchema.allClear()
         + ReaderSchema.waiting()
         + ReaderSchema.refusingGrants()
         + ReaderSchema.pinSearchPath();

@@ -12,6 +12,10 @@ FROM (
     LEFT JOIN pg_operator o ON refclassid = 'pg_operator'::regclass AND o.oid = refobjid
     WHERE classid = catalog AND objid = id AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refobjid >= 16384
       AND (tree IS NULL OR tree ~ format('(id|no|op|nos [(]o[ 0-9]*) %s\M', refobjid)) -- Not only in WITH CHECK.
+      -- An aggregate is printed without these, which only make it faster.
+      AND NOT EXISTS (
+        SELECT FROM pg_aggregate
+        WHERE aggfnoid = id AND refobjid IN (aggcombinefn, aggsortop) AND refobjid NOT IN (aggtransfn, aggfinalfn))
     OFFSET 0) used(name, schema)
 UNION ALL
 SELECT oid, 0, 'SIGNATURE', '', coalesce((

@@ -331,6 +331,7 @@ public final class CatalogVersions {
         session.execute("ROLLBACK"); // The copy has been emptied since the bound was chosen.
         return RetiredObjects.Remaining.NOTHING;
       }
+      session.call("SELECT tidemark_data.finish_retiring(relation) FROM tidemark_data.retiring");
       new LastWholeRows(session).update(retired);
       FormerState former = new FormerState(session);
       if (former.isReplacedAt(retired)) {

@@ -121,7 +121,7 @@ final class GroupMigrator {
     // while others wait for it.
     Set<Integer> suspended =
         new HashSet<>(new CatalogDiff(latest.catalog(), last, Set.of()).views());
-    migration(members.get(0).commit(), 0).suspendViews(shown, suspended);
+    migration(members.get(0).commit(), 0).suspendViews(shown, last, suspended);
     DerivedObjects derived = new DerivedObjects();
     List<CatalogVersions.Addition> additions = new ArrayList<>();
     for (SchemaChangeGroup.Member member : members) {
@@ -131,7 +131,7 @@ final class GroupMigrator {
       }
       StorageMigration migration = migration(member.commit(), latest.number() + 1);
       CatalogDiff diff = migration.plan(latest.catalog(), member.outcome());
-      migration.suspendViews(shown, Sets.difference(diff.views(), suspended));
+      migration.suspendViews(shown, last, Sets.difference(diff.views(), suspended));
       suspended.addAll(diff.views());
       String revert = migration.changeStorage(diff, member.schemaChange().fills());
       derived.add(diff);

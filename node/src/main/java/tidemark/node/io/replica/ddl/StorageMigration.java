@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -20,6 +21,7 @@ import tidemark.node.io.replica.layout.SafeDrop;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layout.TrustedNames;
 import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.view.Attachments;
 import tidemark.node.io.replica.view.FreedColumns;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderViews;
@@ -31,6 +33,8 @@ import tidemark.node.io.replica.write.WriteSql;
 final class StorageMigration {
   /** Up to this size, a table is emptied on the spot, while all channels wait. */
   private static final long SMALL_BYTES = 8 << 20;
+
+  private static final String FINISH_RETIRING = "SELECT tidemark_data.finish_retiring(%d)";
 
   private final Session session;
   private final boolean behindHead;
@@ -77,7 +81,7 @@ final class StorageMigration {
   /** Returns the script that takes the storage back. */
   String run(CatalogDiff diff, Catalog shown, Map<Integer, Map<Integer, String>> fills)
       throws SQLException {
-    suspendViews(shown, diff.views());
+    suspendViews(shown, diff.after(), diff.views());
     String revert = changeStorage(diff, fills);
     DerivedObjects derived = new DerivedObjects();
     derived.add(diff);
@@ -94,7 +98,7 @@ final class StorageMigration {
 
   /** Runs the scripts that {@link #run} returned, the latest first. */
   void revert(CatalogDiff diff, List<String> scripts) throws SQLException {
-    suspendViews(diff.before(), diff.views());
+    suspendViews(diff.before(), diff.before(), diff.views());
     execute(diff, String.join(";\n", scripts));
     DerivedObjects derived = new DerivedObjects();
     derived.addRoutines(diff);
@@ -102,9 +106,9 @@ final class StorageMigration {
   }
 
   /** On a single server, makes the views over storage that is about to change refuse readers. */
-  void suspendViews(Catalog shown, Set<Integer> relations) throws SQLException {
+  void suspendViews(Catalog shown, Catalog next, Set<Integer> relations) throws SQLException {
     if (changesViews && !behindHead && !relations.isEmpty()) {
-      ReaderViews.suspend(session, shown, relations);
+      ReaderViews.suspend(session, shown, next, relations);
     }
   }
 
@@ -113,6 +117,9 @@ final class StorageMigration {
       throws SQLException {
     FreedColumns.Earlier takenByTypes =
         behindHead ? FreedColumns.Earlier.NONE : new FreedNames(session).releaseForTypes(diff);
+    if (!behindHead) {
+      Attachments.note(session, diff, retired.since());
+    }
     settleTags(diff);
     retired.changeTypes(diff, steps);
     Map<Integer, Table> before = diff.before().tablesById();
@@ -123,7 +130,9 @@ final class StorageMigration {
         continue;
       }
       if (before.containsKey(id)) {
-        retire(new TableLayout(before.get(id)));
+        retire(new TableLayout(before.get(id)), !behindHead && !after.containsKey(id));
+      } else if (!behindHead) {
+        steps.add(FINISH_RETIRING.formatted(id), "");
       }
       if (after.containsKey(id)) {
         TableLayout layout = new TableLayout(after.get(id));
@@ -165,10 +174,9 @@ final class StorageMigration {
       ReaderViews views = new ReaderViews(diff);
       FreedColumns.Earlier earlier = views.reclaimFreedNames(session);
       views.freeNames(session);
-      views.noteAttachments(session);
-      session.execute(
-          String.join(
-              ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));
+      IntFunction<Lsn> since = id -> lastChanges.getOrDefault(id, retired.since());
+      views.noteAttachments(session, since);
+      session.execute(String.join(";\n", views.create(since, "")));
       views.reattachDependents(session);
       if (holdsNames) {
         views.holdFreedNames(session, earlier, retired.since());
@@ -206,12 +214,17 @@ final class StorageMigration {
     session.execute(String.join(";\n", all));
   }
 
-  private void retire(TableLayout layout) {
-    retired.retire(
-        "TABLE",
-        layout.table().id(),
-        List.of(layout.versions(), layout.current(), layout.undo()),
-        steps);
+  /** If no other storage needs its names, that can wait for the readers of its former parent. */
+  private void retire(TableLayout layout, boolean canWait) {
+    int id = layout.table().id();
+    ReversibleScript moves = canWait ? new ReversibleScript() : steps;
+    retired.retire("TABLE", id, List.of(layout.versions(), layout.current(), layout.undo()), moves);
+    if (canWait) {
+      steps.add(
+          "SELECT tidemark_data.retire_unless_read(%d, '%s', %s)"
+              .formatted(id, layout.versions(), Sql.literal(moves.forward())),
+          FINISH_RETIRING.formatted(id) + ";\n" + moves.backward());
+    }
   }
 
   private void alter(Table before, Table after, Map<Integer, String> fills) {

@@ -100,7 +100,7 @@ final class ViewDeferral {
     }
     CatalogDiff diff = unshown.get();
     Set<Integer> changed = behindHead ? diff.tables() : diff.views();
-    endViews(diff.before(), changed);
+    endViews(diff.before(), diff.after(), changed);
     if (behindHead) {
       List<String> script = new ArrayList<>();
       diff.after().tables().stream()
@@ -115,9 +115,9 @@ final class ViewDeferral {
    * A shard's old views go on serving a head that is still below the first deferred change, or
    * below a quarantine that has ended since.
    */
-  private void endViews(Catalog shown, Set<Integer> relations) throws SQLException {
+  private void endViews(Catalog shown, Catalog next, Set<Integer> relations) throws SQLException {
     if (!behindHead) {
-      ReaderViews.suspend(session, shown, relations);
+      ReaderViews.suspend(session, shown, next, relations);
       return;
     }
     Lsn first =

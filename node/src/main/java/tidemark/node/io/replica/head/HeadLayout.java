@@ -134,8 +134,7 @@ public record HeadLayout(
   }
 
   List<String> portions(Table table, ReaderViews views, Lsn since) {
-    String guards =
-        views.portionReadable(table.id(), since, guard()) + guard() + views.moneyGuard(table);
+    String guards = views.portionReadable(table.id(), since) + guard() + views.moneyGuard(table);
     return remotes(table).stream()
         .map(remote -> new TableView(table).portion(remote, guards))
         .toList();

@@ -1,54 +1,125 @@
 package tidemark.node.io.replica.view;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * The members that a parent has gained since it last changed in any other way. Its view shows each
- * from its own LSN on, and so goes on answering older snapshots.
+ * The members that a parent on a single server has gained and lost since it last changed in any
+ * other way. Its view shows each for the LSNs at which it was a member. So it goes on answering
+ * until the change is published, and older snapshots after that.
  *
  * @param floor the lowest LSN that the view can show
  */
-record Attachments(Lsn floor, Map<Integer, Lsn> since) {
+public record Attachments(Lsn floor, List<Member> members) {
+  static final Attachments NONE = new Attachments(Lsn.ZERO, List.of());
+
   /**
-   * Empty unless all that has happened to the parent is that it gained members at this commit. It
-   * records them.
+   * A row of {@code tidemark_data.attached}.
+   *
+   * @param until zero while it is a member
    */
-  static Optional<Attachments> after(
-      Session session, CatalogDiff diff, ParentTable before, ParentTable after)
+  record Member(int id, Lsn since, Lsn until, String within, String storage) {}
+
+  /** A member that is about to leave, with the condition that its rows meet. */
+  private record Leaving(int member, String versions, String within) {}
+
+  /** Records what a commit does to the parents. It comes before the storage is changed. */
+  public static void note(Session session, CatalogDiff diff, Lsn commit) throws SQLException {
+    Map<Integer, ParentTable> earlier = new HashMap<>();
+    diff.before().parents().forEach(parent -> earlier.put(parent.id(), parent));
+    for (ParentTable parent : diff.after().parents()) {
+      if (diff.views().contains(parent.id())) {
+        ParentTable before = earlier.get(parent.id());
+        if (before == null || !noteMembers(session, diff, before, parent, commit)) {
+          session.call("SELECT tidemark_data.raise_floor(?, ?)", parent.id(), commit.bits());
+        }
+      }
+    }
+  }
+
+  /** Returns false if more has happened to the parent than that members came and went. */
+  private static boolean noteMembers(
+      Session session, CatalogDiff diff, ParentTable before, ParentTable after, Lsn commit)
       throws SQLException {
     int id = after.id();
-    Set<Integer> gained = new HashSet<>(after.members());
-    before.members().forEach(gained::remove);
-    if (!after.withOnly(before.members()).equals(before)
-        || before.members().stream().anyMatch(diff.tables()::contains)
+    if (!after.withOnly(before.members()).equals(before.withOnly(after.members()))
+        || after.members().isEmpty()
+        || diff.renewed().contains(id)
         || diff.before().isClosed(id)
         || diff.after().isClosed(id)
+        || before.asTable().uses(diff.brokenTypes())
         || !diff.before().limits().on(id).equals(diff.after().limits().on(id))) {
-      gained.clear();
+      return false;
     }
-    List<Map.Entry<Integer, Lsn>> rows =
+    Set<Integer> old = Set.copyOf(before.members());
+    Set<Integer> now = Set.copyOf(after.members());
+    List<Table> lost =
+        Sets.difference(old, now).stream()
+            .flatMap(member -> diff.before().table(member).stream())
+            .toList();
+    // departed_rows() would lead past a policy, and computes no column.
+    if (lost.stream()
+        .anyMatch(
+            table ->
+                !diff.before().limits().on(table.id()).isEmpty()
+                    || !table.virtualExpressions().isEmpty())) {
+      return false;
+    }
+    List<Leaving> leaving =
+        lost.stream()
+            .map(
+                table ->
+                    new Leaving(
+                        table.id(),
+                        new TableLayout(table).versions(),
+                        ParentView.within(before, table.id())))
+            .toList();
+    return session.queryBoolean(
+        "SELECT tidemark_data.change_members(?, ?, ?, ?, ?::jsonb, ?)",
+        id,
+        commit.bits(),
+        array(Sets.difference(now, old)),
+        array(Sets.intersection(diff.tables(), now)),
+        Json.write(leaving),
+        before.columns().stream().map(Table.Column::name).toArray(String[]::new));
+  }
+
+  private static int[] array(Set<Integer> ids) {
+    return ids.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** For a view that is about to be made. Empty if nothing has been noted since the last one. */
+  static Optional<Attachments> of(Session session, int parent, Lsn commit) throws SQLException {
+    List<Member> rows =
         session.list(
-            "SELECT * FROM tidemark_data.attach(?, ?)",
-            row -> Map.entry(row.getInt(1), new Lsn(row.getLong(2))),
-            id,
-            gained.stream().mapToInt(Integer::intValue).toArray());
-    Map<Integer, Lsn> since =
-        rows.stream()
-            .filter(row -> row.getKey() != id)
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+            "SELECT member, since, until, within, storage FROM tidemark_data.attachments(?, ?)",
+            row ->
+                new Member(
+                    row.getInt(1),
+                    new Lsn(row.getLong(2)),
+                    new Lsn(row.getLong(3)),
+                    row.getString(4),
+                    row.getString(5)),
+            parent,
+            commit.bits());
     return rows.stream()
-        .filter(row -> row.getKey() == id)
+        .filter(row -> row.id() == parent)
         .findFirst()
-        .map(floor -> new Attachments(floor.getValue(), since));
+        .map(
+            own ->
+                new Attachments(
+                    own.since(), rows.stream().filter(row -> row.id() != parent).toList()));
   }
 }

@@ -14,12 +14,8 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layout.TrustedNames;
 
-/**
- * The SQL for a parent on the replica: one view over the versions of all its members.
- *
- * @param attached see {@link Attachments}
- */
-record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attached) {
+/** The SQL for a parent on the replica: one view over the versions of all its members. */
+record ParentView(ParentTable parent, Catalog catalog, Attachments attached) {
   private static final List<String> BOUNDS = List.of("_tm_from", "_tm_to");
   private static final List<String> BOUNDS_AND_GUARD =
       List.of("_tm_from", "_tm_to", "_tm_lowest", "_tm_highest", "_tm_fence", "_tm_refuse");
@@ -32,10 +28,10 @@ record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attache
    * Comes after the tables' views, since it replaces that of a parent with rows of its own. The
    * union is of bare tables and is filtered as a whole: only then can a join use their indexes.
    */
-  String view(String readable, String shardGuard) {
+  String view(ViewConditions conditions) {
     List<String> names = parent.columns().stream().map(Table.Column::name).toList();
     List<String> selected = new ArrayList<>(names);
-    selected.addAll(shardGuard.isEmpty() ? BOUNDS : BOUNDS_AND_GUARD);
+    selected.addAll(conditions.isOnHead() ? BOUNDS_AND_GUARD : BOUNDS);
     // The columns of a closed member need not fit.
     Set<Integer> members = catalog.isClosed(parent.id()) ? Set.of() : Set.copyOf(parent.members());
     List<TableLayout> tables =
@@ -43,22 +39,16 @@ record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attache
             .filter(table -> members.contains(table.id()))
             .map(TableLayout::new)
             .toList();
-    String union = tables.isEmpty() ? "" : union(tables, selected, !shardGuard.isEmpty());
+    ViewConditions own = conditions.and(notOnly());
+    String union =
+        tables.isEmpty() ? neverCurrent() : union(tables, selected, conditions.isOnHead());
     return TrustedNames.inTypesOf(parent.columns())
-        + Sql.template(
-            ParentView.class,
-            "view.sql",
-            Map.of(
-                "schema",
+        + (tables.isEmpty() ? own.withoutShards() : own.and(OWN_ROWS))
+            .view(
                 Sql.name(parent.schema()),
-                "view",
                 Sql.name(parent),
-                "columns",
                 names.stream().map(Sql::name).collect(Collectors.joining(", ")),
-                "versions",
-                "(" + (union.isEmpty() ? neverCurrent() : union) + ") versions",
-                "shard_guard",
-                readable + notOnly() + (union.isEmpty() ? "" : OWN_ROWS + shardGuard)));
+                "(" + union + ") versions");
   }
 
   /**
@@ -70,13 +60,39 @@ record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attache
     TableLayout first = members.get(0);
     boolean keepsFirst = onHead || members.size() == 1;
     for (TableLayout member : members) {
-      String within = keepsFirst && branches.isEmpty() ? "true" : within(member.table());
+      String within =
+          keepsFirst && branches.isEmpty() ? "true" : within(parent, member.table().id());
       branches.add(branch(member, selected, within, member.versions()));
     }
     if (!keepsFirst && !parent.bounds().isEmpty()) {
       branches.add(branch(first, selected, "now() IS NULL", first.undo()));
     }
+    attached.members().stream()
+        .filter(member -> !member.until().equals(Lsn.ZERO))
+        .forEach(member -> branches.add(departed(member)));
     return String.join(" UNION ALL ", branches);
+  }
+
+  /** Only as a subquery does a function leave the other branches their use in a nested loop. */
+  private String departed(Attachments.Member member) {
+    return """
+        SELECT *, %s AS _tm_within, '%d'::int8 AS _tm_attached FROM (
+          SELECT * FROM tidemark_data.departed_rows(%s, %s) AS _tm_departed(%s_tm_from int8, _tm_to int8)
+          WHERE (SELECT tidemark.lsn() <@ int8range('%2$d', '%6$d')) OFFSET 0) _tm_departed\
+        """
+        .formatted(
+            member.within(),
+            member.since().bits(),
+            Sql.literal(parent.schema() + "." + parent.name()),
+            Sql.literal(member.storage()),
+            declarations(),
+            member.until().bits());
+  }
+
+  private String declarations() {
+    return parent.columns().stream()
+        .map(column -> Sql.name(column.name()) + " " + column.type() + ", ")
+        .collect(Collectors.joining());
   }
 
   private String branch(TableLayout member, List<String> selected, String within, String from) {
@@ -84,13 +100,16 @@ record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attache
         .formatted(
             selectList(member, selected),
             within,
-            attached.getOrDefault(member.table().id(), Lsn.ZERO).bits(),
+            attached.members().stream()
+                .filter(each -> each.id() == member.table().id())
+                .mapToLong(each -> each.since().bits())
+                .sum(),
             from);
   }
 
-  private String within(Table member) {
+  static String within(ParentTable parent, int member) {
     List<String> conditions = new ArrayList<>();
-    for (ParentTable.Bound bound : parent.bounds().getOrDefault(member.id(), List.of())) {
+    for (ParentTable.Bound bound : parent.bounds().getOrDefault(member, List.of())) {
       parent.columns().stream()
           .filter(column -> column.name().equals(bound.column()))
           .forEach(key -> conditions.addAll(PartitionCondition.of(key, bound.values())));
@@ -134,12 +153,7 @@ record ParentView(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attache
    * columns are declared as theirs would be: a cast to a domain need not have its collation.
    */
   private String neverCurrent() {
-    return parent.columns().stream()
-        .map(column -> Sql.name(column.name()) + " " + column.type() + ", ")
-        .collect(
-            Collectors.joining(
-                "",
-                "SELECT * FROM json_to_record('{\"_tm_from\": 0, \"_tm_to\": 0}') AS _tm_none(",
-                "_tm_from int4, _tm_to int4) OFFSET 0"));
+    return "SELECT * FROM json_to_record('{\"_tm_from\": 0, \"_tm_to\": 0}') AS _tm_none(%s_tm_from int4, _tm_to int4) OFFSET 0"
+        .formatted(declarations());
   }
 }

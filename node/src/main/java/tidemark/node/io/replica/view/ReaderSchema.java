@@ -66,6 +66,11 @@ public final class ReaderSchema {
     return Sql.load(ReaderSchema.class, "make-private.sql");
   }
 
+  /** A single server's short way past the guards. */
+  public static String allClear() {
+    return Sql.load(ReaderSchema.class, "all-clear.sql");
+  }
+
   /** How a reader waits for an LSN. */
   public static String waiting() {
     return Sql.load(ReaderSchema.class, "wait.sql");

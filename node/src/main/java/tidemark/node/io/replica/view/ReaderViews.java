@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,7 +62,7 @@ public final class ReaderViews {
   }
 
   private record View(
-      String schema, String name, List<Shown> columns, BinaryOperator<String> create) {
+      String schema, String name, List<Shown> columns, Function<ViewConditions, String> create) {
     String qualified() {
       return Sql.name(schema) + "." + Sql.name(name);
     }
@@ -132,13 +132,15 @@ public final class ReaderViews {
    * Has the views of these relations refuse all readers, under their names and with their columns.
    *
    * @param shown the catalog that the views were made for
+   * @param next the one that the storage is changed to
    */
-  public static void suspend(Session session, Catalog shown, Set<Integer> relations)
+  public static void suspend(Session session, Catalog shown, Catalog next, Set<Integer> relations)
       throws SQLException {
     Map<Integer, View> views = viewsOf(shown, relations);
     for (ParentTable parent : shown.parents()) {
       if (relations.contains(parent.id())
-          && parent.members().stream().noneMatch(relations::contains)) {
+          && parent.members().stream()
+              .noneMatch(id -> relations.contains(id) && next.table(id).isPresent())) {
         leaveToItsReaders(session, views.get(parent.id()));
       }
     }
@@ -148,7 +150,7 @@ public final class ReaderViews {
     }
   }
 
-  /** No storage changes under this view, so its readers need not be waited for. */
+  /** No storage is altered under this view, so its readers need not be waited for. */
   private static void leaveToItsReaders(Session session, View view) throws SQLException {
     if (session.queryBoolean("SELECT tidemark_data.may_step_aside(?)", view.qualified())) {
       Schemas schemas = Schemas.of(Stream.of(view));
@@ -161,16 +163,14 @@ public final class ReaderViews {
   }
 
   /** On a single server, before {@link #create}: finds the parents' {@link Attachments}. */
-  public void noteAttachments(Session session) throws SQLException {
-    Map<Integer, ParentTable> earlier = new HashMap<>();
-    diff.before().parents().forEach(parent -> earlier.put(parent.id(), parent));
+  public void noteAttachments(Session session, IntFunction<Lsn> since) throws SQLException {
     for (ParentTable parent : diff.after().parents()) {
       int id = parent.id();
-      if (changed.contains(id) && earlier.containsKey(id)) {
-        Attachments.after(session, diff, earlier.get(id), parent)
+      if (changed.contains(id)) {
+        Attachments.of(session, id, since.apply(id))
             .ifPresent(
                 found -> {
-                  after.put(id, viewOf(parent, diff.after(), found.since()));
+                  after.put(id, viewOf(parent, diff.after(), found));
                   floors.put(id, found.floor());
                 });
       }
@@ -470,15 +470,15 @@ public final class ReaderViews {
 
   private String create(int id, Lsn since, String shardGuard) {
     View view = after.get(id);
-    String forShards = shardGuard.isEmpty() ? "" : shardGuard + moneyGuard(view.columns());
-    String hidingTags =
-        shardGuard.isEmpty() ? "\n" + Sql.load(ReaderViews.class, "hide-tags.sql") : "";
+    Lsn floor = diff.after().isClosed(id) ? Lsn.MAX : floors.getOrDefault(id, since);
+    ViewConditions conditions =
+        shardGuard.isEmpty()
+            ? onServer(id, floor)
+            : ViewConditions.onHead(
+                readableOnHead(id, floor), shardGuard + moneyGuard(view.columns()));
     String name = Sql.literal(view.qualified());
     String create =
-        view.create()
-                .apply(
-                    readable(id, floors.getOrDefault(id, since), shardGuard) + hidingTags,
-                    forShards)
+        view.create().apply(conditions)
             + "SELECT tidemark_data.require_own_view(%s);".formatted(name)
             + " SELECT tidemark_data.refuse_partial_dumps(%s)".formatted(name);
     // A head sends row locks on to its shards, which refuse them.
@@ -517,27 +517,34 @@ public final class ReaderViews {
     return hasMoney ? "\n" + Sql.load(ReaderViews.class, "money-guard.sql") : "";
   }
 
-  /** The conditions by which a view refuses a snapshot from before its table's change. */
-  private String readable(int id, Lsn since, String shardGuard) {
-    return readableFrom(id, diff.after().isClosed(id) ? Lsn.MAX : since, shardGuard);
+  /** The relation must not be closed on this server, nor have changed since the snapshot. */
+  private ViewConditions onServer(int id, Lsn floor) {
+    Set<Integer> relations = new TreeSet<>(Set.of(id));
+    diff.after().parents().stream()
+        .filter(parent -> parent.id() == id)
+        .forEach(parent -> relations.addAll(parent.members()));
+    return ViewConditions.onServer(
+        floor.bits(),
+        " AND tidemark.not_quarantined(%1$s, '{%2$s}') AND tidemark.readable(%1$s, '%3$d'::int8)"
+            .formatted(
+                Sql.literal(after.get(id).schema() + "." + after.get(id).name()),
+                relations.stream().map(String::valueOf).collect(Collectors.joining(",")),
+                floor.bits()));
   }
 
-  /** The same for a table's own rows on a head, whatever becomes of the tables that inherit it. */
-  public String portionReadable(int id, Lsn since, String shardGuard) {
+  /** The conditions for a table's own rows on a head, whatever becomes of those that inherit it. */
+  public String portionReadable(int id, Lsn since) {
     return exempt(id, after.get(id))
-        + readableFrom(id, diff.after().closed().containsKey(id) ? Lsn.MAX : since, shardGuard);
+        + readableOnHead(id, diff.after().closed().containsKey(id) ? Lsn.MAX : since);
   }
 
-  private String readableFrom(int id, Lsn floor, String shardGuard) {
+  /** The conditions by which a head's view refuses a snapshot from before its table's change. */
+  private String readableOnHead(int id, Lsn floor) {
     View view = after.get(id);
-    String arguments =
-        "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
-    String readable = shardGuard.isEmpty() ? unquarantined(id, view) : "";
-    if (!floor.equals(Lsn.ZERO)) {
-      readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
-      readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
-    }
-    return shardGuard.isEmpty() ? readable : readable + matchesLsn(id, view);
+    String readable =
+        "AND (SELECT tidemark.readable(%1$s, %2$d))\nAND tidemark.readable_planning(%1$s, %2$d)\n"
+            .formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
+    return (floor.equals(Lsn.ZERO) ? "" : readable) + matchesLsn(id, view);
   }
 
   /**
@@ -565,21 +572,6 @@ public final class ReaderViews {
   private static String matchesLsn(int id, View view) {
     return "AND (SELECT tidemark.matches_lsn(%1$s, '%2$d')) AND tidemark.matches_lsn_planning(%1$s, '%2$d')\n"
         .formatted(Sql.literal(view.schema() + "." + view.name()), id);
-  }
-
-  /**
-   * The condition that the relation is not closed on this server. Behind a head, the shards' views
-   * check this.
-   */
-  private String unquarantined(int id, View view) {
-    Set<Integer> relations = new TreeSet<>(Set.of(id));
-    diff.after().parents().stream()
-        .filter(parent -> parent.id() == id)
-        .forEach(parent -> relations.addAll(parent.members()));
-    return "AND (SELECT tidemark.not_quarantined(%s, '{%s}'))\n"
-        .formatted(
-            Sql.literal(view.schema() + "." + view.name()),
-            relations.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   /** A type that has left the catalog and come back since the view was made looks unchanged. */
@@ -640,22 +632,18 @@ public final class ReaderViews {
         }
         views.put(
             table.id(),
-            new View(
-                table.schema(),
-                table.name(),
-                columns,
-                (readable, shardGuard) -> new TableView(table).create(readable + shardGuard)));
+            new View(table.schema(), table.name(), columns, new TableView(table)::create));
       }
     }
     for (ParentTable parent : catalog.parents()) {
       if (changed.contains(parent.id())) {
-        views.put(parent.id(), viewOf(parent, catalog, Map.of()));
+        views.put(parent.id(), viewOf(parent, catalog, Attachments.NONE));
       }
     }
     return views;
   }
 
-  private static View viewOf(ParentTable parent, Catalog catalog, Map<Integer, Lsn> attached) {
+  private static View viewOf(ParentTable parent, Catalog catalog, Attachments attached) {
     return new View(
         parent.schema(),
         parent.name(),

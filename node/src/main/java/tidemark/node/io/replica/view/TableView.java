@@ -1,6 +1,5 @@
 package tidemark.node.io.replica.view;
 
-import java.util.Map;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.PrivateObjects;
@@ -15,10 +14,10 @@ public record TableView(TableLayout layout) {
     this(new TableLayout(table));
   }
 
-  /** What readers use, on a single server or a head. A head adds a condition for its shards. */
-  String create(String shardGuard) {
+  /** What readers use, on a single server or a head. */
+  String create(ViewConditions conditions) {
     Table table = layout.table();
-    return view(Sql.name(table.schema()), Sql.name(table), layout.versions(), shardGuard);
+    return conditions.view(Sql.name(table.schema()), Sql.name(table), columns(), layout.versions());
   }
 
   /** On a head: the same for the rows behind one foreign table, under its name. */
@@ -29,7 +28,8 @@ public record TableView(TableLayout layout) {
         "AND tidemark.permitted_planning(%1$s, %2$s) AND (SELECT tidemark.permitted(%1$s, %2$s))\n"
             .formatted(Sql.literal(Sql.name(layout.table())), Sql.literal(schema));
     return "CREATE SCHEMA IF NOT EXISTS %s;\n".formatted(schema)
-        + view(PORTIONS, name, layout.object(remote), permitted + shardGuard)
+        + ViewConditions.onHead(permitted, shardGuard)
+            .view(PORTIONS, name, columns(), layout.object(remote))
         + PrivateObjects.relation(name)
         + "; GRANT SELECT ON %s TO PUBLIC".formatted(name);
   }
@@ -38,21 +38,7 @@ public record TableView(TableLayout layout) {
     return SafeDrop.orRetire("VIEW", PORTIONS + "." + layout.name(remote));
   }
 
-  private String view(String schema, String name, String versions, String shardGuard) {
-
-    return Sql.template(
-        TableView.class,
-        "view.sql",
-        Map.of(
-            "schema",
-            schema,
-            "view",
-            name,
-            "columns",
-            layout.shown(layout.table().visibleColumns()),
-            "versions",
-            versions,
-            "shard_guard",
-            shardGuard));
+  private String columns() {
+    return layout.shown(layout.table().visibleColumns());
   }
 }

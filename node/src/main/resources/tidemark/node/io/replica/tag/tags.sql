@@ -30,18 +30,26 @@ BEGIN
     FROM tidemark.tags WHERE commit_lsn = 9223372036854775807 OR commit_lsn > (SELECT coalesce(lsn, tidemark.lsn())));
 END $$;
 
--- The operator <@ and width_bucket(), at the cost of at_most() and for the same reason.
+-- No tag up to this one is hidden.
+CREATE FUNCTION tidemark_data.last_shown_tag() RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN coalesce(lower(tidemark_data.hidden_tags(NULL) * int8multirange(int8range(0, NULL))) - 1, 9223372036854775807);
+
+-- Whether a version's tags let a reader see it. This and width_bucket() have the cost of at_most(), for the same reason.
+-- An alias of the built-in operator would be faster for a row, but PostgreSQL takes 10 us to find it for each scan.
+CREATE FUNCTION tidemark_data.tags_show(began int8, ended int8, hidden int8multirange) RETURNS boolean
+  LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE COST 1e-45 AS $$
+BEGIN
+  RETURN NOT began OPERATOR(pg_catalog.<@) hidden AND (ended OPERATOR(pg_catalog.=) 9223372036854775807
+    OR ended OPERATOR(pg_catalog.<) 4611686018427387904 OR ended OPERATOR(pg_catalog.<@) hidden);
+END $$;
+
 DO $do$ BEGIN
-  EXECUTE 'CREATE FUNCTION tidemark_data.is_among(int8, int8multirange) RETURNS boolean IMMUTABLE STRICT PARALLEL SAFE COST 1e-45 '
-    || CASE
-      WHEN current_setting('is_superuser')::bool THEN $$LANGUAGE internal AS 'elem_contained_by_multirange'$$
-      ELSE $$LANGUAGE plpgsql AS 'BEGIN RETURN $1 OPERATOR(pg_catalog.<@) $2; END'$$ END;
   EXECUTE 'CREATE FUNCTION tidemark_data.bucket_of(int8, int8[]) RETURNS int IMMUTABLE STRICT PARALLEL SAFE COST 1e-45 '
     || CASE
       WHEN current_setting('is_superuser')::bool THEN $$LANGUAGE internal AS 'width_bucket_array'$$
       ELSE $$LANGUAGE plpgsql AS 'BEGIN RETURN pg_catalog.width_bucket($1, $2); END'$$ END;
 END $do$;
-GRANT EXECUTE ON FUNCTION tidemark_data.hidden_tags, tidemark_data.is_among, tidemark_data.bucket_of TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark_data.hidden_tags, tidemark_data.last_shown_tag, tidemark_data.tags_show, tidemark_data.bucket_of TO PUBLIC;
 
 -- For a shard's view, which gives a head each tag's LSN in its place. From each "bound" up to the next, the tags of a
 -- table stand for that "lsn". Where two bounds are equal, the higher LSN counts.

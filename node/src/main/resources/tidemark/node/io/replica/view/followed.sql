@@ -20,12 +20,6 @@ CREATE INDEX ON tidemark_data.followed (kind, (wanted ->> 'name'));
 CREATE INDEX ON tidemark_data.followed (due_at) WHERE due_at IS NOT NULL;
 CREATE INDEX ON tidemark_data.followed (object) WHERE problem IS NOT NULL OR is_absent;
 
--- The tables that have ceased to be replicated, though the source has not changed them.
-CREATE VIEW tidemark_data.newly_absent AS
-SELECT object FROM tidemark_data.followed
-WHERE kind = 'TABLE' AND NOT is_absent AND wanted IS NOT NULL AND due_at IS NULL
-  AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relnamespace <> (SELECT to_regnamespace('tidemark_retired_views')));
-
 -- What has been replaced, and is dropped once no reader uses it.
 CREATE TABLE tidemark_data.spent (relation regclass, routine regprocedure, type regtype);
 
@@ -69,6 +63,16 @@ BEGIN
     WHEN 'TYPE' THEN (SELECT oid FROM pg_type WHERE (typname, typnamespace) = (parts[2], space))
     ELSE (SELECT oid FROM pg_class WHERE (relname, relnamespace) = (parts[2], space)) END;
 END $$;
+
+-- The tables that have ceased to be replicated, though the source has not changed them.
+CREATE VIEW tidemark_data.newly_absent AS
+SELECT object
+FROM (
+  SELECT object, wanted FROM tidemark_data.followed
+  WHERE kind = 'TABLE' AND NOT is_absent AND wanted IS NOT NULL AND due_at IS NULL
+    AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relnamespace <> (SELECT to_regnamespace('tidemark_retired_views')))
+  OFFSET 0) without_view
+WHERE tidemark_data.holder_of(wanted) IS NULL;
 
 -- The views, routines, types and other objects that use an object, or its row type. A wrapper counts as one with the
 -- cast, operator or check that calls it (hooks.sql).
@@ -634,13 +638,13 @@ BEGIN
   END IF;
   WITH list AS MATERIALIZED (
     SELECT grants, tidemark_data.grants_for(jsonb_build_object('grants', grants)) AS here
-    FROM (SELECT DISTINCT wanted -> 'grants' FROM tidemark_data.followed) lists(grants)
+    FROM (SELECT DISTINCT wanted -> 'grants' FROM tidemark_data.followed WHERE wanted IS NOT NULL) lists(grants)
   ), owner AS MATERIALIZED (
     SELECT role, tidemark_data.owner_for(role)::text AS here
     FROM (SELECT DISTINCT wanted ->> 'owner' FROM tidemark_data.followed WHERE kind IN ('VIEW', 'ROUTINE')) owners(role))
   UPDATE tidemark_data.followed SET due_at = 0
   WHERE made IS NOT NULL AND wanted IS NOT NULL AND (
-    (wanted -> 'grants', granted) NOT IN (SELECT * FROM list WHERE grants IS NOT NULL)
+    (wanted -> 'grants', granted) NOT IN (TABLE list)
     OR kind IN ('VIEW', 'ROUTINE') AND (wanted ->> 'owner', substr(made, 33)) NOT IN (SELECT * FROM owner WHERE role IS NOT NULL));
 END $$;
 

@@ -27,31 +27,132 @@ BEGIN
   EXECUTE successor;
   UPDATE tidemark_data.followed SET relation = to_regclass(name) WHERE relation = old;
   INSERT INTO tidemark_data.spent (relation) VALUES (old);
-  INSERT INTO tidemark.replaced_views VALUES (old, tidemark.lsn() + 1);
+  INSERT INTO tidemark.replaced_views
+  SELECT old, coalesce(min(lsn), tidemark.lsn() + 1) FROM tidemark_data.catalog WHERE NOT shown;
 END $$;
 
--- See Attachments. A parent's row for itself has the floor. Any other change deletes them all.
-CREATE TABLE tidemark_data.attached (parent int4, member int4, since int8 NOT NULL, PRIMARY KEY (parent, member));
+-- The storage of dropped tables that readers of a parent still had locked, with the script that retires it.
+CREATE TABLE tidemark_data.retiring (relation int4 NOT NULL, versions regclass NOT NULL, script text NOT NULL);
 
--- Records the members that the catalogs which are about to be shown have added, and returns the parent's rows. There
--- are none without new members, or if those catalogs are of several commits, between which it may have had yet other members.
-CREATE FUNCTION tidemark_data.attach(id int4, members int4[]) RETURNS TABLE (member int4, since int8) LANGUAGE plpgsql AS $$
-#variable_conflict use_column
+CREATE FUNCTION tidemark_data.retire_unless_read(id int4, versions text, script text) RETURNS void LANGUAGE plpgsql
+  SET lock_timeout = '5ms' AS $$
+BEGIN
+  EXECUTE script;
+EXCEPTION WHEN lock_not_available THEN
+  INSERT INTO tidemark_data.retiring VALUES (id, versions::regclass, script);
+END $$;
+
+CREATE FUNCTION tidemark_data.finish_retiring(id int4) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  due tidemark_data.retiring;
+BEGIN
+  FOR due IN DELETE FROM tidemark_data.retiring WHERE relation = id RETURNING * LOOP
+    -- A sync may have given its names to other storage.
+    IF due.versions::text ^@ 'tidemark_data.' THEN
+      EXECUTE due.script;
+    END IF;
+  END LOOP;
+END $$;
+
+-- See Attachments. A table was a member from "since" up to "until", which is zero while it is one. The rows of one that
+-- has left meet the condition "within", and departed_rows() finds them by "storage".
+-- A parent's row for itself has the floor, and in "until" its last change.
+CREATE TABLE tidemark_data.attached (
+  parent int4, member int4, since int8 NOT NULL, until int8 NOT NULL DEFAULT 0, within text, storage jsonb,
+  PRIMARY KEY (parent, member));
+
+-- For a change after which the parent's view can show no earlier LSN.
+CREATE FUNCTION tidemark_data.raise_floor(id int4, lsn int8) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM tidemark_data.attached WHERE parent = id;
+  INSERT INTO tidemark_data.attached VALUES (id, id, lsn, lsn);
+END $$;
+
+-- Records the members that a commit adds and takes away. Returns false if the view cannot show earlier LSNs: a member that
+-- it had before is "altered", one comes back, or one may have missed changes.
+CREATE FUNCTION tidemark_data.change_members(id int4, lsn int8, gained int4[], altered int4[], leaving jsonb, columns text[])
+  RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   shown int8 := (SELECT since FROM tidemark_data.followed WHERE (object, kind) = (id, 'TABLE'));
-  commits int8[] := ARRAY(SELECT DISTINCT lsn FROM tidemark_data.catalog c WHERE NOT c.shown AND id = ANY (touched));
-  forgotten int8;
 BEGIN
-  IF (cardinality(members) > 0 AND cardinality(commits) = 1 AND commits[1] > shown) IS NOT TRUE THEN
-    DELETE FROM tidemark_data.attached WHERE parent = id;
-    RETURN;
-  ELSIF shown IS DISTINCT FROM (SELECT max(since) FROM tidemark_data.attached WHERE parent = id) THEN
-    DELETE FROM tidemark_data.attached WHERE parent = id;
-    INSERT INTO tidemark_data.attached VALUES (id, id, shown);
+  IF (shown <= lsn) IS NOT TRUE THEN
+    RETURN false;
+  ELSIF NOT EXISTS (SELECT FROM tidemark_data.attached WHERE (parent, member) = (id, id) AND until BETWEEN shown AND lsn) THEN
+    IF EXISTS (SELECT FROM tidemark_data.catalog c WHERE NOT c.shown AND id = ANY (touched)) THEN
+      RETURN false; -- An older release has made that change.
+    END IF;
+    PERFORM tidemark_data.raise_floor(id, shown);
   END IF;
-  INSERT INTO tidemark_data.attached SELECT id, unnest(members), commits[1];
-  SELECT DISTINCT since INTO forgotten FROM tidemark_data.attached WHERE parent = id ORDER BY 1 DESC OFFSET 100 LIMIT 1;
-  DELETE FROM tidemark_data.attached WHERE parent = id AND member <> id AND since <= forgotten;
-  UPDATE tidemark_data.attached SET since = forgotten WHERE (parent, member) = (id, id) AND since < forgotten;
-  RETURN QUERY SELECT member, since FROM tidemark_data.attached WHERE parent = id;
+  IF EXISTS (SELECT FROM tidemark_data.attached WHERE parent = id AND member = ANY (gained))
+    OR NOT altered <@ (gained || ARRAY(SELECT member FROM tidemark_data.attached WHERE parent = id AND member <> id AND since = lsn))
+    OR EXISTS (
+      SELECT FROM jsonb_to_recordset(leaving) each(member int4)
+      WHERE member = id OR member IN (SELECT relation FROM tidemark_data.quarantine)) THEN
+    RETURN false;
+  END IF;
+  UPDATE tidemark_data.attached SET until = lsn WHERE (parent, member) = (id, id);
+  INSERT INTO tidemark_data.attached SELECT id, unnest(gained), lsn;
+  INSERT INTO tidemark_data.attached
+  SELECT id, member, 0, lsn, within, jsonb_build_object(
+      'versions', versions::oid, 'until', lsn,
+      'files', (SELECT jsonb_object_agg(inhrelid, pg_relation_filenode(inhrelid)) FROM pg_inherits WHERE inhparent = versions),
+      'columns', ARRAY(
+        SELECT attnum FROM unnest(columns || ARRAY['_tm_from', '_tm_to']) WITH ORDINALITY each(name, place)
+        JOIN pg_attribute ON (attrelid, attname) = (versions, name::name) ORDER BY place))
+  FROM jsonb_to_recordset(leaving) each(member int4, versions regclass, within text)
+  ON CONFLICT (parent, member) DO UPDATE SET (until, within, storage) = (excluded.until, excluded.within, excluded.storage);
+  RETURN true;
+END $$;
+
+-- The rows for a view that is about to be made. Each costs its readers a little, so it keeps the last 100 commits that
+-- added members, and the last 4 members that left.
+CREATE FUNCTION tidemark_data.attachments(id int4, lsn int8) RETURNS SETOF tidemark_data.attached LANGUAGE plpgsql AS $$
+DECLARE
+  shown int8 := (SELECT since FROM tidemark_data.followed WHERE (object, kind) = (id, 'TABLE'));
+  floor int8 := greatest(
+    (SELECT DISTINCT since FROM tidemark_data.attached WHERE parent = id ORDER BY 1 DESC OFFSET 100 LIMIT 1),
+    (SELECT until FROM tidemark_data.attached WHERE parent = id AND member <> id ORDER BY 1 DESC OFFSET 4 LIMIT 1), 0);
+BEGIN
+  IF NOT EXISTS (SELECT FROM tidemark_data.attached WHERE (parent, member) = (id, id) AND until BETWEEN shown AND lsn) THEN
+    DELETE FROM tidemark_data.attached WHERE parent = id;
+  END IF;
+  DELETE FROM tidemark_data.attached WHERE parent = id AND member <> id AND greatest(since, until) <= floor;
+  UPDATE tidemark_data.attached SET since = greatest(since, floor), until = lsn WHERE (parent, member) = (id, id);
+  RETURN QUERY SELECT * FROM tidemark_data.attached WHERE parent = id ORDER BY member;
+END $$;
+
+-- The versions of a member that has left. No view depends on its storage, which can be altered or dropped at any time. So
+-- this goes by the latest catalogs, which the reader's snapshot may not see.
+CREATE FUNCTION tidemark_data.departed_rows(parent text, storage jsonb) RETURNS SETOF record
+  LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER ROWS 1 COST 1 AS $$
+DECLARE
+  versions regclass := (storage ->> 'versions')::oid;
+  name text := versions;
+  columns text[] := tidemark_data.departed_columns(storage);
+BEGIN
+  IF columns IS NOT NULL THEN
+    RETURN QUERY EXECUTE format('SELECT %s FROM %s', array_to_string(columns, ', '), name);
+  END IF;
+  -- Only now has it the lock.
+  IF (columns = tidemark_data.departed_columns(storage)) IS NOT TRUE THEN
+    PERFORM tidemark.readable(parent, 9223372036854775806);
+  END IF;
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark_data.departed_rows TO PUBLIC;
+
+-- Their qualified names. Null if one is gone, or the rows have been rewritten, or have got row security.
+CREATE FUNCTION tidemark_data.departed_columns(storage jsonb) RETURNS text[] LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+DECLARE
+  versions oid := storage ->> 'versions';
+BEGIN
+  IF EXISTS (SELECT FROM jsonb_each_text(storage -> 'files') WHERE pg_relation_filenode(key::oid) IS DISTINCT FROM value::oid)
+    OR versions::regclass::text !~ '^"?tidemark_(data|retired_\w+)"?[.]"?versions_' OR tidemark.has_trusted_owner(versions) IS NOT TRUE
+    OR EXISTS (SELECT FROM pg_policy WHERE polrelid = versions) THEN
+    RETURN NULL;
+  END IF;
+  RETURN (
+    SELECT array_agg(identity ORDER BY place)
+    FROM jsonb_array_elements(storage -> 'columns') WITH ORDINALITY each(number, place),
+      pg_identify_object('pg_class'::regclass, versions, number::int4)
+    HAVING bool_and(has_column_privilege(versions, number::int2, 'SELECT') IS NOT NULL));
 END $$;

@@ -1,0 +1,23 @@
+-- Not truly IMMUTABLE: all_clear() calls these once in a session, when its query is planned. A session stays in its
+-- database, and that cannot be renamed meanwhile.
+CREATE FUNCTION tidemark.incarnation_planning() RETURNS oid[] LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN tidemark.incarnation();
+CREATE FUNCTION tidemark.database_version_planning() RETURNS xid LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN tidemark.database_version();
+
+-- True only if guard(), readable() and not_quarantined() would all let a view answer that needs this LSN. It takes one
+-- query where they take eight, and a single server's views ask them only if it is not true.
+CREATE FUNCTION tidemark.all_clear(floor int8) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE SET enable_sort = off AS $$
+DECLARE
+  seen int8;
+BEGIN
+  SELECT lsn INTO seen FROM tidemark.consistent
+  WHERE writer < pg_snapshot_xmax(pg_current_snapshot())
+    AND EXISTS (
+      SELECT FROM tidemark.serving
+      WHERE since = pg_postmaster_start_time() AND made_in = tidemark.incarnation_planning()
+        AND version = tidemark.database_version_planning())
+    AND NOT EXISTS (SELECT FROM tidemark.replaced_views WHERE now() <= noticed) AND NOT EXISTS (SELECT FROM tidemark.quarantined)
+  ORDER BY writer DESC LIMIT 1;
+  RETURN seen >= floor AND coalesce(current_setting('tidemark.as_of', true), '') = '';
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark.incarnation_planning, tidemark.database_version_planning, tidemark.all_clear TO PUBLIC;
