@@ -38,7 +38,8 @@ class StoredJsonTest {
           Map.entry("/caught-up", NO_JSON),
           Map.entry("/demotions", "core.election.Demotions"),
           Map.entry("/response-times/", "core.election.NodeComparison$Report"),
-          Map.entry("/epoch/", NO_JSON),
+          Map.entry("/direction", "node.bootstrap.setup.StoredDirection"),
+Map.entry("/epoch/", NO_JSON),
           Map.entry("/initial-sync", "node.bootstrap.setup.ClusterBootstrap$BegunSync"),
           Map.entry("/notes", "node.io.cluster.CaptureWarnings$Messages"),
           Map.entry("/office/", NO_JSON),
@@ -64,7 +65,9 @@ class StoredJsonTest {
           Map.entry("copy: sequences.body", "node.io.sequence.SequenceWatch$Values"),
           Map.entry("copy: a missed stretch", "core.apply.MissedStretch"),
           Map.entry("copy: a former view's comment", "node.io.replica.view.FormerViews$Origin"),
-          Map.entry("folder: overridden.json", "node.role.DataDir$Overridden"),
+          Map.entry("copy: switchover", "node.io.replica.SwitchoverRecord"),
+Map.entry("folder: direction.json", "node.base.config.Direction"),
+Map.entry("folder: overridden.json", "node.role.DataDir$Overridden"),
           Map.entry("folder: replicator.json", "node.role.DataDir$Owner"),
           Map.entry("folder: run.json", "node.role.DataDir$Run"));
 

@@ -1,5 +1,8 @@
 package tidemark.it.security;
 
+import tidemark.it.fixture.Tools;
+import tidemark.lab.rig.PgBouncer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 
@@ -27,7 +30,7 @@ class PoolerTest {
   void aSessionKnowsItsBackendThoughAPoolerNamesAnother() throws IOException, SQLException {
     try (Scratch scratch = Scratch.create("pooler");
         Scope scope = new Scope()) {
-      Database pooled = PgBouncer.before(Servers.newDatabase(), "session", scratch);
+      Database pooled = PgBouncer.start(Tools.require("pgbouncer"), Servers.newDatabase(), "session", scratch).pooled();
 
       Session session =
           tidemark.node.base.postgres.Database.replica(DatabaseUri.parse(pooled.uri()))
@@ -47,7 +50,7 @@ class PoolerTest {
         "CREATE TABLE t (id int PRIMARY KEY)",
         "ALTER DATABASE %s SET statement_timeout = '30s'".formatted(server.name()));
     try (Scratch scratch = Scratch.create("pooler")) {
-      Database pooled = PgBouncer.before(server, mode, scratch);
+      Database pooled = PgBouncer.start(Tools.require("pgbouncer"), server, mode, scratch).pooled();
       List<String> before = pooled.rows(WHAT_THE_APPLICATION_GETS);
       String other = side.equals("source") ? "--replica" : "--source";
       List<String> arguments =

@@ -48,7 +48,7 @@ public final class CoreLedger extends DrivenSource {
     return ledger;
   }
 
-  private static List<TableSql> tables(Traffic traffic) {
+  static List<TableSql> tables(Traffic traffic) {
     return traffic.schema().tables().stream().map(table -> new TableSql(traffic, table)).toList();
   }
 

@@ -11,25 +11,25 @@ import tidemark.lab.driver.TellerScript;
 /** Commits entries by the procedure {@code book} of {@link CoreDatabase}. */
 record EntryScript(Traffic traffic, Administrator administrator) implements TellerScript {
   /** A table that is small when its statement is planned may not stay so. */
-  @Override
-  public void prepare(Connection connection) throws SQLException {
+  static void setUp(Connection connection) throws SQLException {
     try (Statement sql = connection.createStatement()) {
       sql.execute(
           "SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off; SET TimeZone = 'UTC'");
     }
   }
 
-  @Override
-  public void commit(Connection connection, int number) throws SQLException {
+  @Override public void prepare(Connection connection) throws SQLException { setUp(connection); }
+
+@Override public void commit(Connection connection, int number) throws SQLException {
     administrator.awaitPartitionsFor(number);
-    book(connection, List.of(number));
+    book(traffic, connection, List.of(number));
   }
 
   /** The partitions that the last one needs may not be made until the first has committed. */
   @Override
   public void commitEach(Connection connection, List<Integer> numbers) throws SQLException {
     if (administrator.hasPartitionsFor(numbers.get(numbers.size() - 1))) {
-      book(connection, numbers);
+      book(traffic, connection, numbers);
     } else {
       for (int number : numbers) {
         commit(connection, number);
@@ -47,7 +47,7 @@ record EntryScript(Traffic traffic, Administrator administrator) implements Tell
     return traffic.rows(number);
   }
 
-  private void book(Connection connection, List<Integer> numbers) throws SQLException {
+  static void book(Traffic traffic, Connection connection, List<Integer> numbers) throws SQLException {
     List<Entry> entries = numbers.stream().map(traffic::entry).toList();
     long[] all = new long[4 * entries.stream().mapToInt(Entry::size).sum()];
     int next = 0;

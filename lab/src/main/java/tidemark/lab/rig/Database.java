@@ -104,7 +104,7 @@ public record Database(String host, int port, String name) {
   }
 
   /** Of a replica. Empty while it refuses reads, or is away. */
-  Optional<Lsn> consistentLsn() {
+  public Optional<Lsn> consistentLsn() {
     try (Connection connection = connect()) {
       return Optional.of(consistentLsn(connection));
     } catch (SQLException refused) {

@@ -5,7 +5,7 @@ import java.util.Locale;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.LagReport;
 
-/** All that one variant's run has found. */
+/** All that one variant's run has found. A switchover has no {@code checks} or {@code lag}. */
 record ScenarioReport(
     String name,
     boolean passed,
@@ -18,8 +18,8 @@ record ScenarioReport(
   String text() {
     StringBuilder text = new StringBuilder("\n");
     findings.forEach(finding -> text.append(finding.text()).append('\n'));
-    text.append(
-        String.format(
+    if (lag == null) { return text.toString(); }
+text.append(String.format(
             Locale.ROOT,
             "%n%10s  p50 %,.0f ms, p99 %,.0f ms, worst %,.0f ms, %.1f s above 1 s%n",
             "lag",

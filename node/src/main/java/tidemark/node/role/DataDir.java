@@ -1,5 +1,7 @@
 package tidemark.node.role;
 
+import tidemark.node.base.config.Direction;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -42,6 +44,7 @@ public final class DataDir implements AutoCloseable {
   private static final String RUN = "run.json";
   private static final String OVERRIDDEN = "overridden.json";
   private static final String OWNER = "replicator.json";
+  private static final String DIRECTION = "direction.json";
   private static final String CERTIFICATES = "own-certs";
   private static final List<String> OURS =
       List.of(
@@ -54,7 +57,7 @@ public final class DataDir implements AutoCloseable {
           OVERRIDDEN,
           OVERRIDDEN + ".new",
           OWNER,
-          OWNER + ".new",
+          OWNER + ".new", DIRECTION, DIRECTION + ".new",
           FORMAT,
           FORMAT + ".new",
           LOCK);
@@ -146,6 +149,22 @@ public final class DataDir implements AutoCloseable {
   static void recordOwner(Path path, Owner owner) throws IOException {
     if (!owner(path).equals(Optional.of(owner))) {
       AtomicFileWriter.write(path.resolve(OWNER), AtomicFileWriter.SECRET, Json.write(owner));
+    }
+  }
+
+  /** The direction after the last switchover that the node has learnt of. */
+  static Direction direction(Path path) {
+    try {
+      return Json.read(Files.readString(path.resolve(DIRECTION)), Direction.class);
+    } catch (IOException | UncheckedIOException e) {
+      return Direction.AS_CONFIGURED;
+    }
+  }
+
+  static void recordDirection(Path path, Direction direction) throws IOException {
+    if (direction.isLaterThan(direction(path))) {
+      AtomicFileWriter.write(
+          path.resolve(DIRECTION), AtomicFileWriter.SECRET, Json.write(direction));
     }
   }
 
@@ -246,12 +265,12 @@ public final class DataDir implements AutoCloseable {
       boolean isChosen = !outdated || run.decoding() == Decoding.PHYSICAL;
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
-      return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
+      return direction(path).applyTo(ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
           .withSites(run.sites())
           .withDecoding(isChosen && run.decoding() != null ? run.decoding() : Decoding.AUTO)
           .withSelection(run.selection())
           .withTls(Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
-          .withMembers(List.of(member(path, run.port())));
+          .withMembers(List.of(member(path, run.port()))));
     } catch (IOException e) {
       throw new ConfigException(
           "found no replicator in " + path,

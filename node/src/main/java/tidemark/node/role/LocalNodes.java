@@ -65,6 +65,13 @@ public final class LocalNodes {
     return new Started(config, names);
   }
 
+  /** A {@code run} has other ports after each start. */
+  public static Config withPresentPorts(Config config) {
+    return isRun(config)
+        ? config.withMembers(DataDir.readLastRun(config.members().get(0).dataDir()).members())
+        : config;
+  }
+
   private static boolean isRun(Config config) {
     NodeConfig first = config.members().get(0);
     return config.isAlone()

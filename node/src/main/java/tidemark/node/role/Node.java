@@ -1,5 +1,7 @@
 package tidemark.node.role;
 
+import java.util.function.Consumer;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -50,35 +52,44 @@ public final class Node {
   /** The others may be stopping too. */
   private static final long HANDOVER_MILLIS = 5000;
 
-  private Node() {}
+  private final NodeConfig self;
+  private final KnownDirection direction;
+  private final Optional<Supplier<TableSelection>> selection;
+  private final Scope servers = new Scope();
+  private final Scope roles = new Scope();
+
+  /** What to do before a planned stop. */
+  private volatile Task handOver = () -> {};
+
+  private Node(
+      NodeConfig self, KnownDirection direction, Optional<Supplier<TableSelection>> selection) {
+    checkPorts(self);
+    this.self = self;
+    this.direction = direction;
+    this.selection = selection;
+  }
 
   /** Runs until the process is told to stop, or its configuration turns out to be wrong. */
   public static void run(
       Config config,
-      NodeConfig self,
-      Optional<InetSocketAddress> listen,
+      NodeConfig self, KnownDirection direction, Optional<InetSocketAddress> listen,
       Supplier<TableSelection> selection)
       throws Exception {
-    checkPorts(self);
-    Scope servers = new Scope();
-    Scope roles = new Scope();
-    AtomicReference<Task> handOver = new AtomicReference<>(() -> {});
-    Thread onSignal = new Thread(() -> stopAndHalt(handOver.get(), roles, servers));
+    Node node = new Node(self, direction, Optional.of(selection));
+    Thread onSignal = new Thread(() -> stopAndHalt(node.handOver, node.roles, node.servers));
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
       if (listen.isPresent()) {
         Optional<TlsIdentity> identity =
             TlsIdentity.current().filter(unused -> DataDir.hasOperatorsCertificates(config));
-        String page = StatusServer.start(servers, () -> config, listen.get(), identity);
+        String page = StatusServer.start(node.servers, () -> direction.applyTo(config), listen.get(), identity);
         LOG.info("the status page is at {}", page);
       }
-      handOver.set(start(config, self, Optional.of(selection), servers, roles));
-      roles.join();
+      node.serve(config);
     } catch (InterruptedException e) {
       onSignal.join(); // The scope was closed by a signal.
     } finally {
-      Runtime.getRuntime().removeShutdownHook(onSignal);
-      stop(roles, servers);
+      Runtime.getRuntime().removeShutdownHook(onSignal); stop(node.roles, node.servers);
     }
   }
 
@@ -88,31 +99,15 @@ public final class Node {
    * by, and a table that it lacks would be dropped.
    */
   static void runWithin(Scope scope, Config config, NodeConfig self) {
-    checkPorts(self);
-    Scope servers = new Scope();
-    Scope roles = new Scope();
-    scope.own(() -> stop(roles, servers));
-    scope.spawn(
-        "node",
-        () -> {
-          start(config, self, Optional.empty(), servers, roles);
-          roles.join();
-        });
+    Node node = new Node(self, new KnownDirection(self.dataDir()), Optional.empty());
+    scope.own(() -> stop(node.roles, node.servers));
+    scope.spawn("node", () -> node.serve(config));
   }
 
-  /** Returns what to do before a planned stop. */
-  private static Task start(
-      Config config,
-      NodeConfig self,
-      Optional<Supplier<TableSelection>> selection,
-      Scope servers,
-      Scope roles)
-      throws Exception {
-    PeerAddressCheck.refuseOtherReplicators(config, self);
-    if (self.roles().contains(NodeConfig.Role.CAPTURE)
-        || self.roles().contains(NodeConfig.Role.GATE)) {
-      PrimaryWatch.start(roles, config.source());
-    }
+  /** Starts the node's servers, which outlast a switchover, and runs the other roles. */
+  private void serve(Config given) throws Exception {
+    Supplier<Config> present = () -> direction.applyTo(given);
+    Config config = direction.passing(given, now -> PeerAddressCheck.refuseOtherReplicators(now, self));
     Optional<BooleanSupplier> inQuorum =
         self.roles().contains(NodeConfig.Role.COORDINATION)
             ? Optional.of(
@@ -120,7 +115,7 @@ public final class Node {
                     servers,
                     config,
                     self,
-                    WitnessedDisk.of(config, self, NodeConfig.Role.COORDINATION)))
+                    WitnessedDisk.of(present, self, NodeConfig.Role.COORDINATION)))
             : Optional.empty();
     ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(config));
     LedgerClient ledgers = servers.own(new LedgerClient(config, zooKeeper));
@@ -128,48 +123,64 @@ public final class Node {
       LiveNodes.announce(roles, zooKeeper, self);
       inQuorum.ifPresent(member -> QuorumMembers.report(roles, zooKeeper, self, member));
     }
-    if (self.roles().contains(NodeConfig.Role.COORDINATION) || config.isAlone()) {
-      roles.spawnWithRetry(
-          new Retry("recording whose data directory this is"),
-          scope -> recordOwner(zooKeeper, self));
-    }
     startUpgrade(roles, config, self, zooKeeper, selection.isPresent());
-    NodeLinkServer linkServer = new NodeLinkServer(config);
-    DemotionWatch demotions = new DemotionWatch(roles, config, self, zooKeeper);
-    List<BooleanSupplier> caughtUp = new ArrayList<>();
-    for (NodeConfig.Role role : self.roles()) {
-      BooleanSupplier isDemoted = () -> demotions.isDemoted(role);
-      switch (role) {
-        case COORDINATION -> caughtUp.add(inQuorum.orElseThrow());
-        case QUEUE -> {
-          QueueServer queue =
-              new QueueServer(config, self, ledgers, WitnessedDisk.of(config, self, role));
-          roles.spawn("queue", queue::run);
-          caughtUp.add(queue::hasCaughtUp);
-        }
-        case CAPTURE ->
-            roles.spawn(
-                "capture",
-                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer, isDemoted)
-                    ::run);
-        case GATE ->
-            roles.spawn(
-                "gate", new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
-        case APPLY -> {
-          ApplyRole apply = new ApplyRole(config, self, zooKeeper, ledgers);
-          roles.spawn("apply", () -> demotions.runUnlessDemoted(role, apply::run));
-          self.site()
-              .ifPresent(site -> startReopener(roles, config, config.site(site), self, apply));
-        }
-      }
+    List<BooleanSupplier> caughtUp = new ArrayList<>(inQuorum.stream().toList());
+    if (self.roles().contains(NodeConfig.Role.QUEUE)) {
+      QueueServer queue =
+          new QueueServer(
+              config, self, ledgers, WitnessedDisk.of(present, self, NodeConfig.Role.QUEUE));
+      roles.spawn("queue", queue::run);
+      caughtUp.add(queue::hasCaughtUp);
     }
-    linkServer.open(roles, self);
     if (!config.isAlone()) {
       LiveNodes.announceCaughtUp(
           roles, zooKeeper, self, () -> caughtUp.stream().allMatch(BooleanSupplier::getAsBoolean));
     }
+    KnownDirection.Roles directed =
+        (scope, now) -> {
+          DemotionWatch demotions = startRoles(scope, now, zooKeeper, ledgers);
+          handOver = caughtUp.isEmpty() || config.isAlone() ? () -> {} : demotions::handOver;
+        };
+    roles.runInterruptibly("roles", () -> direction.keepRunning(roles, given, zooKeeper, directed));
+  }
+
+  /** Starts the roles that depend on which database is the source. */
+  private DemotionWatch startRoles(
+      Scope scope, Config config, ZooKeeperSession zooKeeper, LedgerClient ledgers) {
+    if (self.roles().contains(NodeConfig.Role.CAPTURE)
+        || self.roles().contains(NodeConfig.Role.GATE)) {
+      PrimaryWatch.start(scope, config.source());
+    }
+    if (self.roles().contains(NodeConfig.Role.COORDINATION) || config.isAlone()) {
+      scope.spawnWithRetry(
+          new Retry("recording whose data directory this is"),
+          unused -> direction.onceAnnounced(zooKeeper, () -> recordOwner(zooKeeper, self)).run());
+    }
+    NodeLinkServer linkServer = new NodeLinkServer(config);
+    DemotionWatch demotions = new DemotionWatch(scope, config, self, zooKeeper);
+    for (NodeConfig.Role role : self.roles()) {
+      BooleanSupplier isDemoted = () -> demotions.isDemoted(role);
+      Consumer<Task> start =
+          work -> scope.spawn(role.toString(), direction.onceAnnounced(zooKeeper, work));
+      switch (role) {
+        case COORDINATION, QUEUE -> {}
+        case CAPTURE ->
+            start.accept(
+                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer, isDemoted)
+                    ::run);
+        case GATE ->
+            start.accept(new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
+        case APPLY -> {
+          ApplyRole apply = new ApplyRole(config, self, zooKeeper, ledgers);
+          start.accept(() -> demotions.runUnlessDemoted(role, apply::run));
+          self.site()
+              .ifPresent(site -> startReopener(scope, config, config.site(site), self, apply));
+        }
+      }
+    }
+    linkServer.open(scope, self);
     LOG.info("node {} has started as {}", self.name(), self.roles());
-    return caughtUp.isEmpty() || config.isAlone() ? () -> {} : demotions::handOver;
+    return demotions;
   }
 
   /**

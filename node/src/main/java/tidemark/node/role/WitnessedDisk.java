@@ -1,5 +1,8 @@
 package tidemark.node.role;
 
+import java.util.function.Supplier;
+import tidemark.node.io.replica.SwitchoverRecord;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -61,7 +64,8 @@ final class WitnessedDisk implements DiskProof {
   }
 
   /** With fewer than three servers, none can do without another anyway. */
-  static Starter of(Config config, NodeConfig self, NodeConfig.Role role) {
+  static Starter of(Supplier<Config> present, NodeConfig self, NodeConfig.Role role) {
+Config config = present.get();
     if (config.membersWith(role).size() < 3) {
       return (run, folder) -> NONE;
     }
@@ -75,7 +79,7 @@ final class WitnessedDisk implements DiskProof {
         disk.untold.add(due);
         run.spawnQuietlyWithRetry(
             "witnessing the disk on " + copy.name(),
-            scope -> disk.keepTelling(scope, copy, copies.indexOf(copy), due));
+            scope -> disk.keepTelling(scope, present.get().copy(copy.name()), copies.indexOf(copy), due));
       }
       run.spawnWithRetry(new Retry(role + ": counting heartbeats"), disk::keepCounting);
       return disk;
@@ -116,6 +120,9 @@ final class WitnessedDisk implements DiskProof {
       throws SQLException, InterruptedException {
     Session session = Database.replica(copy.uri()).open(scope, "witness", TIMEOUTS);
     while (!isFollowing(session)) {
+ if (SwitchoverRecord.decidedOn(session, copy.uri()).isPresent()) {
+ return; // The copy may have another address by now.
+ }
       Thread.sleep(1000);
     }
     if (!session.hasRelation(sequence)) {

@@ -18,6 +18,9 @@ import org.tomlj.Toml;
 public record Accepted(List<String> entries) {
   public static final Accepted NOTHING = new Accepted(List.of());
 
+  /** A subject of {@link Kind#WITHOUT}. */
+  public static final String LARGE_OBJECTS = "the large objects";
+
   /** What may differ. In the file it is written in lower case, with hyphens. */
   public enum Kind {
     /** A source on which some sessions' DDL fires no event trigger. */

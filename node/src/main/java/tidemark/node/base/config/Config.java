@@ -91,6 +91,17 @@ public record Config(
                     "Give --site one of those."));
   }
 
+  /** The site that a command's {@code --site} names, which may be left out if there is only one. */
+  public Site namedOrOnlySite(Optional<String> name) {
+    if (name.isEmpty() && sites.size() > 1) {
+      throw new ConfigException(
+          "there are several sites",
+          "The sites are: " + sites.stream().map(Site::name).toList() + ".",
+          "Give --site one of those.");
+    }
+    return name.map(this::site).orElse(sites.get(0));
+  }
+
   /**
    * An unknown name is no reason to exit, since nodes learn of a new copy one restart at a time.
    */
@@ -214,7 +225,7 @@ public record Config(
             .toList());
   }
 
-  private Config withDatabases(SourceUri otherSource, List<Site> otherSites) {
+  Config withDatabases(SourceUri otherSource, List<Site> otherSites) {
     return new Config(
         otherSource,
         otherSites,

@@ -88,7 +88,12 @@ public final class ClusterBootstrap {
   public Setup prepare(Scope parent, ZooKeeperSession zooKeeper, Leadership leadership)
       throws Exception {
     Optional<Setup> known = Setup.read(zooKeeper);
-    if (known.isPresent()) {
+    if (known.isPresent() && StoredDirection.outdates(zooKeeper, known.get())) {
+      Optional<Setup> reversed = followSwitchover(parent, known.get(), zooKeeper, leadership);
+      if (reversed.isPresent()) {
+        return reversed.get();
+      }
+    } else if (known.isPresent()) {
       return known.get().checkFits(config);
     }
     try (Scope scope = parent.own(new Scope())) {
@@ -139,6 +144,30 @@ public final class ClusterBootstrap {
       setup.store(leadership);
       madeQueues = true;
       return setup;
+    }
+  }
+
+  /**
+   * Makes the queues that a switchover has attached every copy to. If the first copy has already
+   * used them, the old set-up has come back with an old disk, and is only discarded.
+   */
+  private Optional<Setup> followSwitchover(
+      Scope parent, Setup old, ZooKeeperSession zooKeeper, Leadership leadership) throws Exception {
+    try (Scope scope = parent.own(new Scope())) {
+      Installation first = new Installation(replica.open(scope, "setup"));
+      Optional<Setup> reversed =
+          Setup.on(first).filter(found -> found.slot().attempt() > old.slot().attempt());
+      StoredAdmissions.update(zooKeeper, leadership, ofTheOldSource -> Admissions.NONE);
+      if (reversed.isEmpty() || StoredAdmissions.hasBeenFed(first)) {
+        discard(old, zooKeeper, leadership);
+        return Optional.empty();
+      }
+      QueueReset.run(zooKeeper, leadership);
+      VerifiedSourceRecord.forget(leadership);
+      new SchemaHistory(zooKeeper, old).erase();
+      leadership.write(Znodes.SETUP, reversed.get());
+      madeQueues = true;
+      return reversed;
     }
   }
 

@@ -1,5 +1,7 @@
 package tidemark.node.bootstrap.setup;
 
+import tidemark.core.routing.RoutingPlanner;
+
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.SQLException;
@@ -65,10 +67,11 @@ public record Setup(
   public static Setup await(ZooKeeperSession zooKeeper) throws Exception {
     for (; ; Thread.sleep(WATCH_MILLIS)) {
       Setup found = zooKeeper.await(PATH, Setup.class);
-      if (found.format == VersionedFormat.STATE.written()) {
+      if (found.format != VersionedFormat.STATE.written()) {
+        NotUpgradedException.reportSighting();
+      } else if (!StoredDirection.outdates(zooKeeper, found)) {
         return found;
       }
-      NotUpgradedException.reportSighting();
     }
   }
 
@@ -87,6 +90,16 @@ public record Setup(
         plan.since(),
         plan.since(),
         plan.since());
+  }
+
+  /**
+   * The set-up that follows this one when the stream is reversed. The tables have other ids now, so
+   * they are planned anew.
+   */
+  public Setup reversed(Source.Slot next, Catalog tables, Lsn since, Config config) {
+    RoutingPlan plan =
+        new RoutingPlanner(channels(), config.shards(), config.plan()).plan(tables.tables(), since);
+    return first(id, next, tables, plan, config);
   }
 
   /** Empty until the initial sync is complete. */

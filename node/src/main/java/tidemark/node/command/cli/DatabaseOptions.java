@@ -51,7 +51,7 @@ final class DatabaseOptions {
     boolean unnamed = location.file().isEmpty() && source.isEmpty() && replica.isEmpty();
     return unnamed && DataDir.wasUsed(location.dataDir())
         ? withOptions(DataDir.readLastRun(location.dataDir()))
-        : read(location);
+        : location.directed(read(location));
   }
 
   /** The file's URIs that these options override. */

@@ -1,5 +1,8 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.base.config.Config;
+import tidemark.node.role.KnownDirection;
+
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
@@ -27,6 +30,11 @@ final class LocationOptions {
 
   Optional<Path> file() {
     return file;
+  }
+
+  /** The configuration with its databases where the last switchover has put them. */
+  Config directed(Config asWritten) {
+    return KnownDirection.forCommand(asWritten, this::dataDir);
   }
 
   /**

@@ -1,5 +1,7 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.role.KnownDirection;
+
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -48,9 +50,10 @@ final class NodeCommand implements Callable<Integer> {
     listen.orAsIn(Optional.of(file));
     listen.secureMember(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
-      SameReplicatorCheck.ofNode(config, self);
+      KnownDirection direction = new KnownDirection(self.dataDir());
+      SameReplicatorCheck.ofNode(direction.applyTo(config), self);
       Node.run(
-          config, self, listen.address(), new ReloadedSelection(config, this::read, unused -> {}));
+          config, self, direction, listen.address(), new ReloadedSelection(config, this::read, unused -> {}));
     }
     return 0;
   }

@@ -92,7 +92,7 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
         replica.isPresent() ? Optional.empty() : Optional.of(accept.addTo(replicator.databases()));
     List<DatabaseUri> servers =
         config
-            .map(known -> site(known).servers())
+            .map(known -> known.namedOrOnlySite(site).servers())
             .orElseGet(
                 () -> PromotionRequest.serversBehind(OptionConverters.replica(replica.get())));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
@@ -100,7 +100,7 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
     PromotionRequest request =
         new PromotionRequest(
             servers,
-            config.map(known -> new PromotionRequest.Replicator(known, site(known), id)),
+            config.map(known -> new PromotionRequest.Replicator(known, known.namedOrOnlySite(site), id)),
             sourceLost,
             choice,
             acceptOldGrants);
@@ -136,13 +136,4 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
         "nothing was changed");
   }
 
-  private Site site(Config config) {
-    if (site.isEmpty() && config.sites().size() > 1) {
-      throw new ConfigException(
-          "there are several sites",
-          "The sites are: " + config.sites().stream().map(Site::name).toList() + ".",
-          "Give --site one of those.");
-    }
-    return site.map(config::site).orElse(config.sites().get(0));
-  }
 }

@@ -31,8 +31,7 @@ final class ReplicatorOptions {
         .file()
         .filter(path -> !DataDir.wasUsed(location.dataDir()))
         .map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE))
-        .filter(read -> read.members().isEmpty())
-        .orElseGet(this::config);
+        .filter(read -> read.members().isEmpty()).map(location::directed).orElseGet(this::config);
   }
 
   /**
@@ -50,7 +49,7 @@ final class ReplicatorOptions {
   /** Also loads a certificate, if the replicator's nodes require one. */
   Config config() {
     Optional<Config> file =
-        location.file().map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE));
+        location.file().map(path -> readFile());
     Config config = file.filter(read -> !read.members().isEmpty()).orElseGet(() -> lastRun(file));
     config
         .tls()
@@ -64,7 +63,7 @@ final class ReplicatorOptions {
     if (location.file().isEmpty()) {
       return;
     }
-    List<DatabaseUri> named = servers(ConfigFile.read(location.file(), ConfigFile.Flags.NONE));
+    List<DatabaseUri> named = servers(readFile());
     for (DatabaseUri server : servers(run)) {
       if (named.stream().noneMatch(server::isSameDatabase)) {
         throw new ConfigException(
@@ -73,6 +72,10 @@ final class ReplicatorOptions {
             "Start \"tidemark run\" with the file first.");
       }
     }
+  }
+
+  private Config readFile() {
+    return location.directed(ConfigFile.read(location.file(), ConfigFile.Flags.NONE));
   }
 
   private static List<DatabaseUri> servers(Config config) {

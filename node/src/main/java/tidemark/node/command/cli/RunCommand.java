@@ -1,5 +1,7 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.role.KnownDirection;
+
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -52,13 +54,13 @@ final class RunCommand implements Callable<Integer> {
     Optional<InetSocketAddress> address = listen.address();
     listen.secure(given, DataDir.member(dataDir, 0));
     boolean resuming = DataDir.wasUsed(dataDir);
+KnownDirection direction = new KnownDirection(dataDir);
     if (!resuming) {
       // Nothing is written meanwhile, so an address that was mistyped can simply be corrected.
-      awaitUnlessStopped(() -> Preflight.awaitPassing(given));
+      awaitUnlessStopped(() -> direction.passing(given, Preflight::awaitPassing));
     }
     try (Scope scope = new Scope()) {
-      ReplicaAdvisoryLock.take(scope, given.replica(), resuming);
-      run(scope, given, resuming, address);
+      ReplicaAdvisoryLock.take(scope, direction.applyTo(given).replica(), resuming); run(scope, given, direction, resuming, address);
     }
     return 0;
   }
@@ -73,19 +75,16 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private void run(Scope scope, Config given, boolean resuming, Optional<InetSocketAddress> address)
+  private void run(Scope scope, Config given, KnownDirection direction, boolean resuming, Optional<InetSocketAddress> address)
       throws Exception {
     Path dataDir = location.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
-        checkIsOurs(dataDir, given);
-        // A database that is down is waited for: there may be a replica to serve meanwhile.
-        Preflight.checkResuming(given)
-            .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
+        direction.passing(given, now -> checkResuming(dataDir, now));
       }
       awaitUnlessStopped(folder::awaitRoom);
       folder.saveOverridden(databases.overridden(location));
-      Config config = folder.assignPorts(scope, given);
+      Config config = folder.assignPorts(scope, direction.applyTo(given));
       NodeConfig self = config.members().get(0);
       listen.secure(config, self);
       ReloadedSelection selection =
@@ -93,15 +92,18 @@ final class RunCommand implements Callable<Integer> {
               given,
               () -> databases.read(location),
               now -> folder.saveRun(config.withSelection(now)));
-      Node.run(config, self, address, selection);
+      Node.run(config, self, direction, address, selection);
     }
   }
 
   /** Comes before the directory learns of the databases, which the other commands then use. */
-  private static void checkIsOurs(Path dataDir, Config given) {
+  private static void checkResuming(Path dataDir, Config given) {
     NodeConfig self = DataDir.member(dataDir, 0);
     Preflight.checkMove(
         DataDir.readLastRun(dataDir), given, DataDir.owner(dataDir).map(DataDir.Owner::id));
     SameReplicatorCheck.ofNode(given, self).andSource();
+    // A database that is down is waited for: there may be a replica to serve meanwhile.
+    Preflight.checkResuming(given)
+        .forEach(outage -> LoggerFactory.getLogger(RunCommand.class).warn("{}", outage));
   }
 }

@@ -35,6 +35,7 @@ import tidemark.node.base.config.ConfigException;
       VerifyCommand.class,
       ResyncCommand.class,
       PromoteCommand.class,
+      SwitchoverCommand.class,
       DestroyCommand.class,
       CertsCommand.class,
       GrantsCommand.class,

@@ -10,6 +10,7 @@ public final class Znodes {
   public static final String INITIAL_SYNC = "/initial-sync";
   public static final String CATALOGS = "/catalogs/";
   public static final String QUEUES = "/queues";
+  public static final String DIRECTION = "/direction";
 
   // Capture's records.
   public static final String ADMISSIONS = "/admissions";

@@ -29,13 +29,13 @@ public final class PromotedCheck {
 
   /**
    * Fails if the database has been promoted. That ends the process if this is the only site;
-   * otherwise replication to the other sites continues.
+   * otherwise replication to the other sites continues. A switchover ends the roles in either case.
    */
   public static void refuse(Session session, DatabaseUri uri, boolean onlySite)
       throws SQLException {
     Optional<Problem> problem = problem(session, uri);
     if (problem.isPresent()) {
-      throw onlySite
+      throw onlySite || SwitchoverRecord.decidedOn(session, uri).isPresent()
           ? new ConfigException(problem.stream().toList())
           : new PromotedException(problem.get());
     }

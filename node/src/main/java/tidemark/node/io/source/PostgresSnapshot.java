@@ -75,15 +75,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
-    Session guarded = SourceObjects.guarded(session, slot.name());
-    // Read-only, so that tables are selected by their names in the snapshot; see is-selected.sql.
-    session.execute("SAVEPOINT describing; SET TRANSACTION READ ONLY");
-    Catalog described = new SourceCatalog(slot.name()).read(guarded);
-    session.execute("RELEASE describing");
-    catalog =
-        ObjectNames.compare(session, described)
-            .applyTo(described)
-            .catalog()
+    catalog = describe(session, slot.name())
             .committedAt(
                 new TimedLsn(
                     export.lsn(),
@@ -95,6 +87,16 @@ final class PostgresSnapshot implements Source.Snapshot {
     synchronized (present) {
       grantReading();
     }
+  }
+
+  /** The catalog as the session's transaction sees it. */
+  static Catalog describe(Session session, String installation) throws SQLException {
+    // Read-only, so that tables are selected by their names in the snapshot; see is-selected.sql.
+    session.execute("SAVEPOINT describing; SET TRANSACTION READ ONLY");
+    Catalog described =
+        new SourceCatalog(installation).read(SourceObjects.guarded(session, installation));
+    session.execute("RELEASE describing");
+    return ObjectNames.compare(session, described).applyTo(described).catalog();
   }
 
   /**

@@ -32,7 +32,7 @@ public record SourceContents(
     Map<String, String> recomputed,
     List<Setting> settings) {
   /** What the source's definitions call them. */
-  public static final String LARGE_OBJECTS = "the large objects";
+  public static final String LARGE_OBJECTS = Accepted.LARGE_OBJECTS;
 
   private static final String NO_SUPERUSER = "Tidemark's role on the replica is no superuser";
 

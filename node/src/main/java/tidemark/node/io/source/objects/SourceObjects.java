@@ -130,13 +130,40 @@ public final class SourceObjects {
     } else {
       session.execute("BEGIN;\n" + script(name, purpose(replica)) + "\nCOMMIT");
     }
-    select(guarded(session, name), name, selection);
-    publishAll(guarded(session, name), name);
+    Session guarded = guarded(session, name);
+    select(guarded, name, selection);
+    publish(guarded, name, new SourceCatalog(name).publishable(guarded));
+  }
+
+  /**
+   * The same for a superuser, in a database whose tables take no writes yet. One statement publishes
+   * all that have a replica identity. It may be repeated.
+   */
+  public static void installWhileClosed(
+      Session session, String name, TableSelection selection, DatabaseUri replica)
+      throws SQLException {
+    if (!hasSchema(session, name)) {
+      session.execute("BEGIN;\n" + script(name, purpose(replica)));
+      select(session, name, selection);
+      session.execute(
+          ("SELECT %1$s.run_own_ddl('ALTER PUBLICATION %1$s ADD TABLE ' || string_agg('ONLY ' || oid::regclass, ', '), true)"
+                  + " FROM (%2$s) t WHERE identified AND publishable HAVING count(*) > 0; COMMIT")
+              .formatted(name, new SourceCatalog(name).query("tables.sql", Map.of())));
+    }
+    String rest =
+        "SELECT oid::int4 FROM (%s) t WHERE publishable AND oid NOT IN (SELECT prrelid FROM pg_publication_rel"
+            + " WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = '%s'))";
+    publish(
+        guarded(session, name),
+        name,
+        session.list(
+            rest.formatted(new SourceCatalog(name).query("tables.sql", Map.of()), name),
+            row -> row.getInt(1)));
   }
 
   /** Each table has a transaction of its own, so that none can deadlock with the application's. */
-  private static void publishAll(Session session, String name) throws SQLException {
-    List<Integer> tables = new SourceCatalog(name).publishable(session);
+  private static void publish(Session session, String name, List<Integer> wanted) throws SQLException {
+    List<Integer> tables = wanted;
     session.execute("SET synchronous_commit = off");
     for (int round = 0; round < PUBLISHING_ATTEMPTS && !tables.isEmpty(); round++) {
       List<Integer> locked = new ArrayList<>();
@@ -382,6 +409,16 @@ public final class SourceObjects {
         withdraw(session, name.group());
         tryDropping(session, name.group()); // What is left does nothing, and a later call finds it.
       }
+    }
+  }
+
+  /** For a superuser: ends the slot's reader, and drops the slot and the event triggers. */
+  public static void stopWatching(Session session, String name) throws SQLException {
+    terminateWalsender(session, name);
+    terminateEarlierPhysicalWalsenders(session, name);
+    session.call("SELECT pg_drop_replication_slot(slot_name) " + SLOT, name);
+    for (String trigger : session.texts("SELECT evtname " + TRIGGERS_OF.formatted(name))) {
+      session.execute("DROP EVENT TRIGGER " + Sql.name(trigger));
     }
   }
 

@@ -31,6 +31,12 @@ BEGIN
       RETURN;
     END IF;
   END IF;
+  -- In a switchover, the promotion goes on to drop what made this database a replica. No catalog has any of that.
+  IF tg_tag ^@ 'DROP ' AND tg_tag <> 'DROP INDEX' AND current_setting('application_name') ^@ 'tidemark promote' THEN
+    IF (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+      RETURN;
+    END IF;
+  END IF;
   IF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
     IF to_regclass('{name}.signing_secret') IN ({exclusive_locks}) THEN
       -- Only WITH NO DATA empties it. A restore refreshes a new view, which never had the secret.

@@ -8,7 +8,10 @@
    AND NOT (c.relnamespace::regnamespace::text = 'repack' AND (
      SELECT true FROM pg_depend WHERE classid = 'pg_namespace'::regclass AND objid = c.relnamespace AND deptype = 'e'
      LIMIT 1) IS NOT NULL)
-   -- What a promotion has left in a database that is now a source.
-   AND NOT (c.relname IN ('promotion', 'promotion_step', 'ddl_depth') AND c.relnamespace::regnamespace::text = 'tidemark'
-     AND (SELECT true FROM pg_proc WHERE proname = 'run_as' AND pronamespace = c.relnamespace LIMIT 1) IS NOT NULL)
+   -- What a promotion has left, or has yet to remove, in a database that is now a source.
+   AND NOT (
+     (c.relnamespace::regnamespace::text IN ('tidemark', 'tidemark_data')
+       OR c.relnamespace::regnamespace::text ^@ 'tidemark_retired_'
+         AND NOT c.relnamespace::regnamespace::text ^@ 'tidemark_retired_tables')
+     AND (SELECT true FROM pg_proc WHERE proname = 'run_as' AND pronamespace = to_regnamespace('tidemark') LIMIT 1) IS NOT NULL)
    AND {is_selected})

@@ -1,0 +1,168 @@
+package tidemark.it.promotion;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.PlannedPromotions;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Schemas;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.StartsEarly;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Commands.json;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+/** The scenario {@code switchover} has the load, the clients and the kills. */
+@StartsEarly
+class SwitchoverTest {
+  private static final String SCHEMA = Schemas.script("schema-of.sql");
+
+  /** The files of the table of orders and of its key's index, wherever they are. */
+  private static final String FILES =
+      "SELECT pg_relation_filenode(indrelid), pg_relation_filenode(indexrelid) FROM pg_index"
+          + " WHERE indisunique AND indrelid::regclass::text ~ '^(orders$|tidemark_data.current_orders_)'";
+
+  @SideBySide
+  @Test
+  void theOldestReleaseSwitchesToTheNewestAndIsAsItWasAfterTheWayBack() {
+    try (Postgres older = Servers.small(Postgres.Version.OLDEST);
+        Postgres newer = Servers.small(Postgres.Version.NEWEST)) {
+      Database first = ShopWorkload.shop(older.createDatabase("shop"));
+      Database second = newer.createDatabase("shop");
+      first.execute("CREATE TABLE drafts AS SELECT 7 AS n", "CALL trade(1)");
+      // The replica's WAL has to be moved past the source's.
+      for (int segment = 0; segment < 8; segment++) {
+        first.execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()");
+      }
+      try (Replication replication =
+          Replication.between(
+              first, second, cluster -> cluster.set("exclude", "[\"public.drafts\"]"))) {
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        List<String> schema = first.rows(SCHEMA);
+        List<String> files = first.rows(FILES);
+
+        String refused = finish(cluster.command("switchover", "--yes"), 1);
+        assertThat(refused).contains("without:table public.drafts");
+        assertThat(second.rows("SELECT slot_name FROM pg_replication_slots")).isEmpty();
+        first.execute("CALL trade(2)");
+        List<String> arguments = new ArrayList<>(List.of("switchover", "--yes", "--json"));
+        arguments.addAll(PlannedPromotions.acceptance(refused));
+
+        Lsn before = replication.sourceLsn();
+        JsonNode over = json(finish(cluster.command(arguments.toArray(String[]::new)), 0));
+        assertThat(over.path("primary").asText()).isEqualTo(second.uri());
+        assertThat(over.path("verify").asText()).isEqualTo("same");
+        assertThat(over.path("resynced")).isEmpty();
+        assertThat(Lsn.parse(over.path("first_lsn").asText())).isGreaterThan(before);
+        assertThat(first.rows(FILES)).isEqualTo(files).hasSize(1);
+        assertThat(refusal(first, "BEGIN READ WRITE; UPDATE counter SET days = 0")).isNotEmpty();
+        second.execute("CALL trade(3)");
+        assertFollows(first, second, "SELECT days, (SELECT count(*) FROM orders) FROM counter");
+
+        // The file still names the first database as the source.
+        replication.run().kill();
+        replication.run().restart();
+        second.execute("CALL trade(4)");
+        assertFollows(first, second, "TABLE counter");
+
+        JsonNode back = json(finish(cluster.command(arguments.toArray(String[]::new)), 0));
+        assertThat(back.path("verify").asText()).isEqualTo("same");
+        assertThat(first.rows(SCHEMA)).containsExactlyInAnyOrderElementsOf(schema);
+        assertThat(first.rows(FILES)).isEqualTo(files);
+        assertThat(first.value("SELECT days, (TABLE drafts) FROM counter")).isEqualTo("4|7");
+        first.execute("CALL trade(5)");
+        assertFollows(second, first, "SELECT count(DISTINCT id), sum(twice) FROM events");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aClusterGoesOnAndItsOtherSiteFollowsWithItsRowsGrantsAndViews() {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
+      Database first = server.createDatabase("first");
+      Database second = server.createDatabase("second");
+      Database risk = server.createDatabase("risk");
+      first.execute(
+          """
+          CREATE ROLE teller; CREATE ROLE analyst; CREATE TYPE mood AS ENUM ('calm', 'cross');
+          CREATE TABLE orders (gone int, id serial PRIMARY KEY, mood mood DEFAULT 'calm'); ALTER TABLE orders DROP gone;
+          INSERT INTO orders SELECT FROM generate_series(1, 10);
+          ALTER TABLE orders ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON orders TO teller USING (id < 4);
+          CREATE TABLE rates AS SELECT 5 AS rate;
+          CREATE VIEW totals AS SELECT count(*) FROM orders; GRANT SELECT ON orders, totals TO teller
+          """);
+      try (LocalCluster cluster =
+          Replication.usual(LocalCluster.between(first.uri(), second))
+              .shape(ClusterShape.SMALL)
+              .set("sites.risk.replica", risk.uri())
+              .start()) {
+        assertFollows(second, first, "TABLE totals");
+        assertFollows(risk, first, "TABLE totals");
+        second.execute("BEGIN READ WRITE; CREATE TABLE notes AS SELECT 'own' AS note; COMMIT");
+        risk.execute(
+            "BEGIN READ WRITE; GRANT SELECT ON rates TO analyst; CREATE VIEW mine AS TABLE totals; COMMIT");
+        List<String> files = risk.rows(FILES);
+
+        assertThat(finish(cluster.command("switchover", "--yes"), 2)).contains("several sites");
+        JsonNode report =
+            json(finish(cluster.command("switchover", "--yes", "--json", "--site=replica"), 0));
+        assertThat(report.path("resynced").toString()).isEqualTo("[\"public.notes\"]");
+
+        second.execute("INSERT INTO orders DEFAULT VALUES; UPDATE orders SET mood = 'cross'");
+        for (Database replica : List.of(first, risk)) {
+          assertFollows(replica, second, "SELECT *, (TABLE totals), (TABLE notes) FROM orders ORDER BY id");
+          assertThat(valueAs("teller", replica, "SELECT count(*) FROM orders")).isEqualTo("3");
+        }
+        assertThat(risk.rows(FILES)).isEqualTo(files).hasSize(1);
+        assertThat(risk.value("TABLE mine")).isEqualTo("11");
+        assertThat(valueAs("analyst", risk, "TABLE rates")).isEqualTo("5");
+
+        second.execute("REVOKE SELECT ON orders FROM teller; ALTER TABLE rates ADD since date, DROP rate");
+        for (Database replica : List.of(first, risk)) {
+          assertFollows(replica, second, "TABLE rates");
+          assertThat(refusal(replica, "SET ROLE teller; TABLE orders")).isEqualTo("42501");
+        }
+        assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
+      }
+    }
+  }
+
+  private static String valueAs(String role, Database database, String query) {
+    try (Connection connection = database.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET ROLE " + role);
+      try (ResultSet row = statement.executeQuery(query)) {
+        return row.next() ? row.getString(1) : "";
+      }
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static void assertFollows(Database replica, Database primary, String query) {
+    Lsn end = Lsn.parse(primary.value("SELECT pg_logical_emit_message(true, 'test', '')"));
+    eventually(
+        () -> {
+          assertThat(replica.consistentLsn().filter(lsn -> lsn.covers(end))).isPresent();
+          assertThat(refusal(replica, query)).isEmpty(); // A table may be being copied.
+        });
+    assertThat(replica.rows(query)).isEqualTo(primary.rows(query));
+  }
+}

@@ -1,0 +1,55 @@
+# Switchover
+
+## The problem
+
+A bank rehearses its failover every year. After `promote` there was no way back but a full copy ("the replica is not empty"), and every other site needed one too.
+A physical standby switches over and back in about a second.
+
+Four things stood in the way. The old source has real tables, where a replica has storage behind views. Every table has another OID on the new primary, and
+storage, channels and carried definitions are named by OID. The direction was the configuration file. And the two servers' WAL positions are unrelated.
+
+## Turning the old source into a replica
+
+| Option | |
+|---|---|
+| Leave its tables, and apply to them with `session_replication_role = replica` | Unique indexes fail when channels run in any order, and readers would see half transactions. It would be a second kind of replica |
+| Alter each table into storage, statement by statement | A second copy of all that `TableLayout`, `IndexLayout` and the views know, which would drift |
+| **Run the ordinary initial sync with a snapshot that has no rows, and put each old table in the place of its empty storage** | Chosen. `adopt.sql` copies name, columns, options, checks, triggers and indexes from the empty table, so it knows nothing of the layout |
+
+The same adoption serves the other sites: their `current_*` tables are set aside, and take the place of the storage that is made for the new OIDs.
+
+`_tm_from` and `_tm_to` are added with constant defaults, which rewrites nothing. They are then the last columns, and not the first, so a scan deforms the whole row to test them. That was not measured.
+Each round trip uses two of a table's 1,600 column numbers.
+
+PostgreSQL drops a key's index with its constraint, and has no command that makes a unique index a plain one. Building them again would leave the new primary without a replica for hours.
+So `spare_indexes()` moves the index's rows in `pg_depend`, and `adopt()` clears `indisunique`. That is one reason why the command needs a superuser.
+
+What is dropped is decided by name: only what the new primary has too (`Heirs`). So an excluded table stays, with its types, sequences and functions.
+
+## Never two primaries
+
+A promotion closes the source with `ALLOW_CONNECTIONS false`. That cannot last. The conversion needs a session, also after a kill, and libpq does not go on to a second host after that error (55000).
+
+| Option | |
+|---|---|
+| `default_transaction_read_only` | `BEGIN READ WRITE` overrides it |
+| `CONNECTION LIMIT 0` | Does not bind superusers |
+| Dormant triggers, made beforehand | Locks every busy table while the source is in use, and they would be carried as definitions |
+| **`session_preload_libraries` names a missing library, until every table has a trigger that refuses writes** | Chosen. Only a superuser who overrides that setting at login gets in |
+
+The seal runs while the promotion converts the site, so it adds nothing to the stop.
+
+## The new slot
+
+Creating a slot waits for every open transaction of the server, in other databases too. So a temporary slot is made before the stop, and is only advanced and copied during it. A kill before that leaves no slot.
+All tables are published by one statement, where a first start takes a transaction for each.
+
+## The direction
+
+It is stored as locations (`Direction`), and not as a count of exchanges, so that it gives the same result whether or not the operator has edited the file.
+A node polls no database for it. The fence ends its roles as a promotion always has; it then finds the record, tells the others through ZooKeeper, and starts capture, gate and apply again. ZooKeeper and the bookies stay up.
+
+## Wrong guesses
+
+- The new queues were first made by `ClusterBootstrap.adopt`, as for a replica that has lost its queues. That attaches only the first copy, so the second site was copied again from its peer. The test now compares its files.
+- The event triggers reported the promotion's own `DROP TABLE` of Tidemark's storage as 67 tables that had never been published, and the new replica closed each in turn. They now pass over those commands.

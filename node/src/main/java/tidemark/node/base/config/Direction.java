@@ -1,0 +1,70 @@
+package tidemark.node.base.config;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Which database is the source, and which is each site of one server. A switchover changes that,
+ * and the configuration file may stay as it is: it only has to name each database somewhere.
+ *
+ * @param attempt that of the source's slot, which rises with each switchover
+ * @param source a {@link DatabaseUri#location}
+ * @param sites the same, by the site's name
+ */
+public record Direction(int attempt, String source, Map<String, String> sites) {
+  /** Before any switchover: what the file says. */
+  public static final Direction AS_CONFIGURED = new Direction(0, "", Map.of());
+
+  /** No site has this name. */
+  private static final String SOURCE = "";
+
+  public static Direction of(Config config, int attempt) {
+    Map<String, String> sites = new TreeMap<>();
+    databases(config).forEach((name, uri) -> sites.put(name, uri.location()));
+    return new Direction(attempt, sites.remove(SOURCE), sites);
+  }
+
+  /** The direction in which the source and this site have changed places. */
+  public Direction exchanging(String site, int nextAttempt) {
+    Map<String, String> next = new TreeMap<>(sites);
+    return new Direction(nextAttempt, next.put(site, source), next);
+  }
+
+  public boolean isLaterThan(Direction other) {
+    return attempt > other.attempt;
+  }
+
+  /** The configuration with its databases in these places, in whichever it had them. */
+  public Config applyTo(Config config) {
+    if (attempt == 0 || !(config.source() instanceof DatabaseUri)) {
+      return config;
+    }
+    Map<String, DatabaseUri> uris = databases(config);
+    move(uris, SOURCE, source);
+    sites.forEach((name, location) -> move(uris, name, location));
+    return config.withDatabases(
+        uris.get(SOURCE),
+        config.sites().stream()
+            .map(site -> site.withUris(uri -> uris.getOrDefault(site.name(), uri)))
+            .toList());
+  }
+
+  private static void move(Map<String, DatabaseUri> uris, String place, String location) {
+    uris.keySet().stream()
+        .filter(other -> uris.containsKey(place) && uris.get(other).location().equals(location))
+        .findAny()
+        .ifPresent(other -> uris.put(other, uris.put(place, uris.get(other))));
+  }
+
+  /** The source and the sites of one server, by their places. */
+  public static Map<String, DatabaseUri> databases(Config config) {
+    Map<String, DatabaseUri> uris = new TreeMap<>();
+    if (config.source() instanceof DatabaseUri source) {
+      uris.put(SOURCE, source);
+      config.sites().stream()
+          .filter(site -> site.heads().isEmpty())
+          .forEach(site -> uris.put(site.name(), site.copies().get(0).uri()));
+    }
+    return uris;
+  }
+}

@@ -1,0 +1,177 @@
+package tidemark.node.bootstrap.inplace;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.config.Accepted;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.view.PlaceholderViews;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * Reduces a sealed source to its replicated tables' rows and indexes, their types, and whatever the
+ * new primary does not have, such as excluded tables. It may be repeated from any point.
+ */
+final class FormerPrimary {
+  private static final String OLD = "?::int4[]::oid[]";
+
+  private final Workspace workspace;
+  private final Session session;
+  private final Reversal reversal;
+  private final Config config;
+
+  /** The objects that the new primary has too. */
+  private final int[] succeeded;
+
+  /** The replicated tables and parents. */
+  private final int[] relations;
+
+  FormerPrimary(Workspace workspace, Reversal reversal, Config config) {
+    this.workspace = workspace;
+    this.reversal = reversal;
+    this.config = config;
+    session = workspace.session();
+    Set<Integer> withHeir = reversal.heirs().byOldId().keySet();
+    succeeded = Ints.toArray(withHeir);
+    relations =
+        Ints.toArray(
+            ReducedCatalog.relations(reversal.before()).stream()
+                .filter(withHeir::contains)
+                .distinct()
+                .toList());
+  }
+
+  /** {@code installing} makes a replica's own schemas. */
+  void setAside(Task installing) throws Exception {
+    SourceObjects.remove(session, reversal.oldSlot());
+    if (PromotedCheck.isPromoted(session)) {
+      session.execute("DROP SCHEMA IF EXISTS tidemark, tidemark_data, tidemark_retired_views CASCADE");
+    }
+    installing.run();
+    hideTables();
+    // A reader that is past the names would see the tables come apart.
+    workspace.endSessions("NOT application_name ^@ 'tidemark '");
+    workspace.runInOrder(
+        "SELECT format('DROP %s IF EXISTS %s CASCADE', kind, name) FROM tidemark_switchover.among("
+            + OLD
+            + " || ARRAY(SELECT ev_class FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)"
+            + " WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY ("
+            + OLD
+            + "))) WHERE kind LIKE '%VIEW' ORDER BY id DESC",
+        succeeded,
+        relations);
+    separateTables();
+    Map<Integer, Table> kept = reversal.keptTables();
+    workspace.runInParallel(
+        kept.entrySet().stream()
+            .map(
+                each ->
+                    ("SELECT tidemark_switchover.strip('%1$s'::oid);"
+                            + " INSERT INTO tidemark_switchover.kept VALUES ('%2$d', '%1$s') ON CONFLICT DO NOTHING")
+                        .formatted(Integer.toUnsignedString(each.getKey()), each.getValue().id()))
+            .toList());
+    dropTheRest();
+    takeOverTypesAndSchemas();
+    if (!config.accepted().has(Accepted.Kind.WITHOUT, Accepted.LARGE_OBJECTS)) {
+      while (session.number("SELECT count(lo_unlink(oid)) FROM (TABLE pg_largeobject_metadata LIMIT 100) some_objects") > 0) {}
+    }
+  }
+
+  /** Each name gets a view that refuses readers with 40001. */
+  private void hideTables() throws SQLException {
+    for (List<Integer> some :
+        Lists.partition(Ints.asList(relations), Workspace.STATEMENTS_PER_TRANSACTION)) {
+      session.execute("BEGIN");
+      session.call(
+          "SELECT tidemark_switchover.run(ARRAY(SELECT format('ALTER TABLE %s RENAME TO _tm_old_%s', oid::regclass, oid)"
+              + " FROM pg_class WHERE oid = ANY ("
+              + OLD
+              + ") AND relname <> '_tm_old_' || oid))",
+          (Object) Ints.toArray(some));
+      Set<Integer> heirs = Set.copyOf(Lists.transform(some, reversal.heirs().byOldId()::get));
+      List<Table> freed =
+          new PlaceholderViews(session).missing(reversal.setup().catalog(), heirs::contains);
+      session.execute(PlaceholderViews.script(freed) + "; COMMIT");
+    }
+  }
+
+  private void separateTables() throws SQLException {
+    workspace.runInOrder(
+        "SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint"
+            + " WHERE contype = 'f' AND conparentid = 0 AND ARRAY[conrelid, confrelid] && "
+            + OLD,
+        (Object) relations);
+    workspace.runInOrder(
+        "SELECT format(CASE WHEN NOT relispartition THEN 'ALTER TABLE %2$s NO INHERIT %1$s'"
+            + " WHEN inhdetachpending THEN 'ALTER TABLE %s DETACH PARTITION %s FINALIZE'"
+            + " ELSE 'ALTER TABLE %s DETACH PARTITION %s' END, inhparent::regclass, inhrelid::regclass)"
+            + " FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE ARRAY[inhrelid, inhparent] && "
+            + OLD,
+        (Object) relations);
+  }
+
+  /** Nothing is dropped that an object which stays depends on. */
+  private void dropTheRest() throws SQLException {
+    workspace.runInOrder(Sql.load(getClass(), "domain-rules.sql"), (Object) typesOfTheReplica());
+    Set<Integer> ids = new HashSet<>(reversal.heirs().byOldId().keySet());
+    ids.removeAll(reversal.keptTables().keySet());
+    ids.removeAll(Ints.asList(typesOfTheReplica()));
+    // The new primary may have had a table of its own under an excluded one's name.
+    session.list(
+        "SELECT c.oid::int4, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+            + " WHERE relkind IN ('r', 'p') AND c.oid <> ALL ("
+            + OLD
+            + ")",
+        row -> !isCopied(row.getString(2), row.getString(3)) && ids.remove(row.getInt(1)),
+        (Object) relations);
+    for (boolean hasDropped = true; hasDropped; ) {
+      hasDropped = false;
+      for (String attempt :
+          session.texts(
+              "SELECT format('SELECT tidemark_switchover.try_dropping(%L, %L)', kind, name) FROM tidemark_switchover.among("
+                  + OLD
+                  + ") WHERE (kind, name) <> ('SCHEMA', 'public') ORDER BY id DESC",
+              (Object) Ints.toArray(ids))) {
+        hasDropped |= session.queryBoolean(attempt);
+      }
+    }
+  }
+
+  /** For a table that the WAL does not carry: whether the promotion has taken its rows along. */
+  private boolean isCopied(String schema, String name) {
+    return config.selection().selects(schema + "." + name)
+        && config.accepted().subjects(Accepted.Kind.WITHOUT).stream()
+            .noneMatch(what -> what.replace("\"", "").endsWith(schema + "." + name));
+  }
+
+  private int[] typesOfTheReplica() {
+    Set<Integer> needed = Set.copyOf(Lists.transform(reversal.setup().catalog().types(), UserType::id));
+    return reversal.heirs().byOldId().entrySet().stream()
+        .filter(each -> needed.contains(each.getValue()))
+        .mapToInt(Map.Entry::getKey)
+        .toArray();
+  }
+
+  /** Their owners could otherwise have Tidemark run their code. */
+  private void takeOverTypesAndSchemas() throws SQLException {
+    workspace.runInOrder(
+        "SELECT format('SELECT tidemark_switchover.take_over(%L, %L)', kind, name) FROM tidemark_switchover.among("
+            + OLD
+            + ") WHERE id = ANY ("
+            + OLD
+            + ") OR kind = 'SCHEMA' AND (SELECT nspowner <> 'pg_database_owner'::regrole FROM pg_namespace WHERE oid = id)",
+        succeeded,
+        typesOfTheReplica());
+  }
+}

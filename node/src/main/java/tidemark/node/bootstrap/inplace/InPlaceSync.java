@@ -1,0 +1,184 @@
+package tidemark.node.bootstrap.inplace;
+
+import com.google.common.collect.Lists;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.routing.Router;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.load.CopyLoader;
+import tidemark.node.bootstrap.load.InitialSync;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.definitions.DefinitionReader;
+import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.SwitchoverRecord;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.ReaderEviction;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.source.Source;
+
+/** An initial sync into a database that has the rows. It resumes where an earlier one stopped. */
+public final class InPlaceSync {
+  private final Config config;
+  private final Copy copy;
+  private final Reversal reversal;
+  private final Setup setup;
+
+  /** {@code config} is in the new direction. */
+  public InPlaceSync(Config config, Copy copy, Reversal reversal) {
+    this.config = config;
+    this.copy = copy;
+    this.reversal = reversal;
+    setup = reversal.setup();
+  }
+
+  /** {@code record} is left in the new replica. */
+  public void run(SwitchoverRecord record) throws Exception {
+    try (Scope scope = new Scope()) {
+      Workspace workspace = new Workspace(scope, copy.uri(), InitialSync.connections(config));
+      Session session = workspace.session();
+      scope.own(ReaderEviction.clearClosedServer(Database.replica(copy.uri()), Workspace.PURPOSE));
+      boolean isAttached =
+          !PromotedCheck.isPromoted(session)
+              && Setup.on(new Installation(session))
+                  .filter(found -> found.slot().equals(setup.slot()))
+                  .isPresent();
+      if (!isAttached) {
+        convert(scope, workspace, record);
+      }
+      workspace.remove();
+    }
+  }
+
+  private void convert(Scope scope, Workspace workspace, SwitchoverRecord record) throws Exception {
+    boolean wasPrimary = copy.site().equals(record.site());
+    Session session = workspace.session();
+    Installation installation = new Installation(session);
+    workspace.install("strip.sql", "adopt.sql");
+    workspace.once(
+        "setting aside",
+        wasPrimary
+            ? () -> new FormerPrimary(workspace, reversal, config).setAside(() -> begin(installation))
+            : () -> new FormerReplica(workspace, reversal).setAside(() -> begin(installation)));
+    // A sync drops all storage, so none may follow the first adoption.
+    workspace.once("making the storage", () -> syncWithoutRows(scope, installation));
+
+    boolean restamps = !setup.start().covers(reversal.oldEnd());
+    Set<Integer> unfit =
+        Set.copyOf(session.list("SELECT relation FROM tidemark.quarantined", row -> row.getInt(1)));
+    List<TableLayout> tables =
+        reversal.keptTables().values().stream()
+            .filter(table -> !unfit.contains(table.id()))
+            .map(TableLayout::new)
+            .toList();
+    workspace.runInParallel(
+        Lists.transform(
+            tables,
+            layout ->
+                "SELECT tidemark_switchover.adopt('%d', '%s', %b, %b); ANALYZE %s"
+                    .formatted(
+                        layout.table().id(), layout.current(), restamps, !wasPrimary, layout.versions())));
+    workspace.runInOrder(
+        "SELECT format('SELECT tidemark_switchover.try_dropping(%L, %L)', 'TABLE', c.oid::regclass)"
+            + " FROM tidemark_switchover.kept JOIN pg_class c ON c.oid = storage");
+
+    record.begin(session);
+    installation.attach(
+        installation.stored().orElseThrow(),
+        Json.write(setup),
+        setup.queues(),
+        copy.shard().channels(setup.channels()),
+        setup.start());
+  }
+
+  private Installation.Stored begin(Installation installation) throws SQLException {
+    return installation.beginSync(setup.id(), copy, installation.stored(), setup.slot().attempt());
+  }
+
+  private void syncWithoutRows(Scope parent, Installation installation) throws Exception {
+    try (Scope scope = parent.own(new Scope())) {
+      CopyLoader loader = new CopyLoader(scope, copy, begin(installation).attempt());
+      // The sync keeps the types and the views' grants that this catalog accounts for.
+      loader.execute(CatalogVersions.begin(ReducedCatalog.of(setup.catalog()), setup.start()));
+      new InitialSync(
+              new WithoutRows(setup, (DatabaseUri) config.source()),
+              new Router(setup.catalog(), setup.plan()),
+              Map.of(copy.shard(), loader),
+              progress -> {})
+          .run(scope, Lsn.ZERO, InitialSync.connections(config));
+    }
+  }
+
+  /** The new primary at the start of its stream, as if its tables were empty. */
+  private record WithoutRows(Setup setup, DatabaseUri primary) implements Source.Snapshot {
+    @Override
+    public Source.Slot slot() {
+      return setup.slot();
+    }
+
+    @Override
+    public Lsn lsn() {
+      return setup.start();
+    }
+
+    @Override
+    public Catalog catalog() {
+      return setup.catalog();
+    }
+
+    @Override
+    public Optional<DefinitionReading> definitions() throws SQLException {
+      try (Scope reading = new Scope()) {
+        return new DefinitionReader(Database.source(primary).open(reading, "definitions")).tryRead();
+      }
+    }
+
+    @Override
+    public int pieces(Table table) {
+      return 0;
+    }
+
+    @Override
+    public long size(Table table, int piece) {
+      return 0;
+    }
+
+    @Override
+    public String stamp(Table table) {
+      return "";
+    }
+
+    @Override
+    public long horizon() {
+      return NO_HORIZON;
+    }
+
+    @Override
+    public boolean follows(long horizon) {
+      return false;
+    }
+
+    @Override
+    public BitSet unchanged(Table table, int piece, long horizon) {
+      return new BitSet();
+    }
+
+    @Override
+    public void read(Table table, int piece, long horizon, Source.Rows rows) {}
+  }
+}

@@ -1,0 +1,100 @@
+package tidemark.node.bootstrap.inplace;
+
+import java.util.List;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceStop;
+
+/**
+ * Has a closed source refuse writes table by table, so that it can take connections again. libpq
+ * tries a second host only if the first lets it in and says that it is read-only.
+ *
+ * <p>A closed database admits no one, so it has to be opened before its tables can be altered.
+ * Meanwhile {@code session_preload_libraries} names a library that does not exist. That fails every
+ * login but a superuser's that overrides the setting.
+ */
+public record Seal(DatabaseUri uri) {
+  private static final String SETTING = "session_preload_libraries";
+  private static final String NO_LIBRARY = "closed_for_a_tidemark_switchover";
+
+  /** Whether no client has been let in since the source had this {@link SourceStop#version}. */
+  public boolean hasStayedClosed(String stop) throws SQLException {
+    try (Scope scope = new Scope()) {
+      SourceStop outside = SourceStop.connect(scope, uri, Workspace.PURPOSE);
+      return outside.version().equals(stop) || isBarred(outside.session());
+    }
+  }
+
+  private boolean isBarred(Session outside) throws SQLException {
+    return outside.queryBoolean(
+        "SELECT ? = ANY (setconfig) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase"
+            + " WHERE datname = ? AND setrole = 0",
+        SETTING + "=" + NO_LIBRARY,
+        uri.database());
+  }
+
+  /**
+   * What the old source had at its end.
+   *
+   * @param endOfWal no site has published an LSN above this, or ever will
+   * @param objects see {@link Workspace#objectsOf}
+   * @param unpromoted the rows of {@code unpromoted.sql}
+   */
+  public record Sealed(Lsn endOfWal, Map<String, Integer> objects, List<String> unpromoted) {
+    /** Gives a promoted database what it still lacks of this one. It may be repeated. */
+    public void complete(Session promoted) throws SQLException {
+      if (!unpromoted.isEmpty()) {
+        promoted.execute(Sql.load(Seal.class, "regenerate.sql"));
+        Workspace.runInOrder(promoted, unpromoted);
+      }
+    }
+  }
+
+  /** Drops the slot of this name, and seals the tables. Clients stay out until {@link #admit}. */
+  public Sealed apply(String installation) throws SQLException {
+    try (Scope scope = new Scope()) {
+      SourceStop.connect(scope, uri, Workspace.PURPOSE)
+          .session()
+          .execute(
+              """
+              BEGIN; ALTER DATABASE %1$s SET %2$s = %3$s; ALTER DATABASE %1$s SET default_transaction_read_only = on;
+              ALTER DATABASE %1$s ALLOW_CONNECTIONS true; COMMIT
+              """
+                  .formatted(Sql.name(uri.database()), SETTING, NO_LIBRARY));
+      Workspace workspace = new Workspace(scope, overridingTheBar(), 1);
+      Session session = workspace.session();
+      workspace.endSessions("true");
+      SourceObjects.stopWatching(session, installation);
+      Lsn end = session.lsn("SELECT pg_current_wal_insert_lsn()");
+      workspace.install();
+      workspace.runInOrder(
+          Sql.template(Seal.class, "unsealed.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
+      workspace.flush();
+      return new Sealed(end, Workspace.objectsOf(session), session.texts(Sql.load(Seal.class, "unpromoted.sql")));
+    }
+  }
+
+  private DatabaseUri overridingTheBar() {
+    Map<String, String> keywords = new HashMap<>(uri.keywords());
+    keywords.merge("options", "-c " + SETTING + "=", (own, ours) -> own + " " + ours);
+    return new DatabaseUri(keywords);
+  }
+
+  /** Lets clients into the sealed database. */
+  public void admit() throws SQLException {
+    try (Scope scope = new Scope()) {
+      Session outside = SourceStop.connect(scope, uri, Workspace.PURPOSE).session();
+      if (isBarred(outside)) {
+        outside.execute("ALTER DATABASE %s RESET %s".formatted(Sql.name(uri.database()), SETTING));
+      }
+    }
+  }
+}

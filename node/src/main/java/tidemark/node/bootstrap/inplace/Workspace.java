@@ -1,0 +1,130 @@
+package tidemark.node.bootstrap.inplace;
+
+import com.google.common.collect.Lists;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+
+/** A database that is being converted, and its record of the steps that are done. */
+public final class Workspace {
+  /** The purpose of its sessions, in {@code application_name}. */
+  static final String PURPOSE = "convert";
+
+  /** Each statement takes a few locks until its transaction ends. */
+  static final int STATEMENTS_PER_TRANSACTION = 40;
+
+  /** An array of the OIDs of the schemas that are PostgreSQL's or Tidemark's. */
+  public static final String OWN_SCHEMAS = Sql.load(Workspace.class, "own-schemas.sql");
+
+  /** The last commit of a conversion is synchronous. */
+  private static final String SETTINGS =
+      "SET synchronous_commit = off; SET session_replication_role = replica; SET maintenance_work_mem = '256MB'";
+
+  private final Scope scope;
+  private final Database database;
+  private final int connections;
+  private final Session session;
+  private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
+
+  Workspace(Scope scope, DatabaseUri uri, int connections) throws SQLException {
+    this.scope = scope;
+    this.connections = connections;
+    database = Database.replica(uri);
+    session = open();
+    // Those of a command that was killed may still be amid a statement.
+    endSessions("application_name IN ('tidemark " + PURPOSE + "', 'tidemark load')");
+  }
+
+  /** The OIDs of the database's own objects, by their kinds and names. */
+  public static Map<String, Integer> objectsOf(Session session) throws SQLException {
+    Map<String, Integer> ids = new HashMap<>();
+    session.list(
+        Sql.template(Workspace.class, "objects.sql", Map.of("ours", OWN_SCHEMAS)),
+        row -> ids.put(row.getString(1), row.getInt(2)));
+    return ids;
+  }
+
+  private Session open() throws SQLException {
+    Session opened = database.open(scope, PURPOSE);
+    opened.execute(SETTINGS);
+    return opened;
+  }
+
+  Session session() {
+    return session;
+  }
+
+  /** Creates the schema, and the functions of these resources in it. */
+  void install(String... resources) throws SQLException {
+    session.execute(Sql.load(Workspace.class, "workspace.sql"));
+    for (String resource : resources) {
+      session.execute(Sql.load(Workspace.class, resource));
+    }
+  }
+
+  void endSessions(String condition) throws SQLException {
+    String query =
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()"
+            + " AND usesysid IS NOT NULL AND backend_start < %s AND %s"
+                .formatted(Sql.literal(session.text("SELECT clock_timestamp()")), condition);
+    while (!session.texts(query).isEmpty()) {
+      session.execute("SELECT pg_sleep(0.005)");
+    }
+  }
+
+  /** Runs the work, unless an earlier attempt has finished it. */
+  void once(String step, Task work) throws Exception {
+    if (!session.queryBoolean("SELECT true FROM tidemark_switchover.finished WHERE step = ?", step)) {
+      work.run();
+      session.call("INSERT INTO tidemark_switchover.finished VALUES (?)", step);
+    }
+  }
+
+  /** Runs the statements that the query gives, in their order. */
+  void runInOrder(String query, Object... parameters) throws SQLException {
+    runInOrder(session, session.texts(query, parameters));
+}
+
+static void runInOrder(Session session, List<String> statements) throws SQLException {
+for (List<String> some : Lists.partition(statements, STATEMENTS_PER_TRANSACTION)) {
+      session.execute(String.join(";\n", some));
+    }
+  }
+
+  /** Runs statements that lock no common object, each in a transaction of its own. */
+  void runInParallel(List<String> statements) throws Exception {
+    scope.runAll(
+        "converting",
+        connections,
+        statements.stream().<Task>map(statement -> () -> runOnAny(statement)).toList());
+  }
+
+  private void runOnAny(String statement) throws SQLException {
+    Session any = idle.poll();
+    Session used = any == null ? open() : any;
+    used.execute(statement);
+    idle.add(used);
+  }
+
+  /** Makes all that has been committed durable. */
+  void flush() throws SQLException {
+    session.execute(
+        "BEGIN; SET LOCAL synchronous_commit = on; SELECT pg_logical_emit_message(true, 'tidemark', ''); COMMIT");
+  }
+
+  /** The tables that are not replicated are the replica's own from now on. */
+  void remove() throws SQLException {
+    runInOrder(
+        "SELECT 'DROP TRIGGER _tm_sealed ON ' || tgrelid::regclass FROM pg_trigger WHERE tgname = '_tm_sealed'");
+    session.execute("DROP SCHEMA IF EXISTS tidemark_switchover CASCADE");
+    flush();
+  }
+}

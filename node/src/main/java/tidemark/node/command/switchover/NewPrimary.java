@@ -1,0 +1,261 @@
+package tidemark.node.command.switchover;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidemark.core.ProblemException;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.switchover.Heirs;
+import tidemark.core.switchover.SwitchoverPhase;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.inplace.Reversal;
+import tidemark.node.bootstrap.inplace.Seal;
+import tidemark.node.bootstrap.inplace.Workspace;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.verify.VerifyReport;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.SwitchoverRecord;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.source.ReversedSource;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/** The database that a switchover makes the primary, and all that the switchover stores there. */
+final class NewPrimary {
+  /** "switchov" in ASCII. */
+  private static final long LOCK = 0x7377697463686f76L;
+
+  /** The sessions of a command that was killed end a moment after it. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long POLL_MILLIS = 20;
+
+  /** How far the old source's WAL may grow during the drain, without a segment being switched. */
+  private static final long WAL_MARGIN_BYTES = 32 << 20;
+
+  /** What a drill's report gives the time of. */
+  enum Event {
+    STOPPED,
+    OPENED
+  }
+
+  /** What the site had at the fence. The promotion removes it. */
+  private record Drained(Catalog catalog, TimedLsn lastCommit) {}
+
+  private final Scope scope;
+  private final DatabaseUri uri;
+  private final Session session;
+  private final Map<String, Object> details = new HashMap<>();
+  private Optional<SwitchoverRecord> record;
+  private Optional<ReversedSource> stream = Optional.empty();
+
+  NewPrimary(Scope scope, DatabaseUri uri) {
+    this.scope = scope;
+    this.uri = uri;
+    try {
+      session = open();
+      record = SwitchoverRecord.on(session);
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(Database.replica(uri).cannotUse(e)));
+    }
+  }
+
+  /** The fence ends the sessions whose names begin with "tidemark" and a space. */
+  private Session open() throws SQLException {
+    Session opened = Database.replica(uri).open(scope, "switchover");
+    opened.execute("SET application_name = 'tidemark-switchover'");
+    return opened;
+  }
+
+  DatabaseUri uri() {
+    return uri;
+  }
+
+  /** Keeps other switchovers out, and waits until a killed one can no longer commit its fence. */
+  void lock() throws SQLException, InterruptedException {
+    await(session, "another switchover is running on " + uri, "SELECT pg_try_advisory_lock(?)", LOCK);
+    awaitNoPromotion(session, uri);
+    record = SwitchoverRecord.on(session);
+  }
+
+  /** The session may be in any database of that one's server. */
+  static void awaitNoPromotion(Session session, DatabaseUri database)
+      throws SQLException, InterruptedException {
+    await(
+        session,
+        "a promotion is running on " + database,
+        "SELECT count(*) = 0 FROM pg_stat_activity WHERE datname = ? AND application_name ^@ 'tidemark promote'"
+            + " AND usename = session_user",
+        database.database());
+  }
+
+  private static void await(Session session, String refusal, String query, Object parameter)
+      throws SQLException, InterruptedException {
+    for (long since = System.nanoTime(); !session.queryBoolean(query, parameter); ) {
+      if (System.nanoTime() - since > LOCK_TIMEOUT.toNanos()) {
+        throw new ProblemException(refusal, "", "Wait for it. If it hangs, end it and its sessions.");
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  SwitchoverPhase phase() {
+    return record.map(SwitchoverRecord::phase).orElse(SwitchoverPhase.DONE);
+  }
+
+  SwitchoverRecord record() {
+    return record.orElseThrow();
+  }
+
+  boolean isFenced() throws SQLException {
+    return phase() != SwitchoverPhase.DONE && record().hasFenced(session);
+  }
+
+  void begin(SwitchoverRecord first) throws SQLException {
+    Setup setup = formerSetup();
+    details.clear();
+    first.begin(session);
+    record = Optional.of(first);
+    note("former setup", setup);
+  }
+
+  void save(SwitchoverRecord next) throws SQLException {
+    if (!next.equals(record())) {
+      next.save(session);
+      record = Optional.of(next);
+    }
+  }
+
+  /** Leaves no slot, and the direction as it was. */
+  void revoke() throws SQLException {
+    if (phase() != SwitchoverPhase.BEGUN) {
+      stream().remove(session);
+    }
+    save(record().revoked());
+  }
+
+  /** The replicator's set-up in the direction from before. */
+  Setup formerSetup() throws SQLException {
+    return phase() == SwitchoverPhase.DONE
+        ? Setup.on(new Installation(session)).orElseThrow()
+        : noted("former setup", Setup.class);
+  }
+
+  /** Reads the old source's WAL position. */
+  @FunctionalInterface
+  interface Position {
+    Lsn read() throws SQLException;
+  }
+
+  /** Does all for the new slot that can be done while the old source takes writes. */
+  void reserveAbove(Position old) throws SQLException {
+    for (int pass = 0; pass < 2; pass++) {
+      stream().moveWalAbove(new Lsn(old.read().bits() + WAL_MARGIN_BYTES));
+      stream().reserve();
+    }
+  }
+
+  private ReversedSource stream() throws SQLException {
+    if (stream.isEmpty()) {
+      String name = SourceObjects.name(formerSetup().id(), record().after().attempt());
+      stream = Optional.of(new ReversedSource(scope, uri, open(), name));
+    }
+    return stream.get();
+  }
+
+  /** {@code stop} is the closed source's version. */
+  void noteDrained(String stop) throws SQLException {
+    TimedLsn lastCommit =
+        new Installation(session)
+            .progress().stream().map(ChannelProgress::applied).reduce(TimedLsn.ZERO, TimedLsn::max);
+    note("drained", new Drained(new CatalogVersions(session).latest().source(), lastCommit));
+    save(record().withStop(stop));
+  }
+
+  void noteSealed(Seal.Sealed sealed) throws SQLException {
+    note("sealed", sealed);
+  }
+
+  /** {@code reversed} is the configuration in the new direction. */
+  void startStream(Config reversed) throws Exception {
+    Seal.Sealed sealed = noted("sealed", Seal.Sealed.class);
+    Catalog before = noted("drained", Drained.class).catalog();
+    sealed.complete(session);
+stream().moveWalAbove(sealed.endOfWal());
+    ReversedSource.Start start = stream().start(open(), reversed.selection(), reversed.replica());
+    Heirs heirs = Heirs.of(sealed.objects(), Workspace.objectsOf(session));
+    Catalog catalog = heirs.closingTheOthers(before, start.catalog(), start.at());
+    Setup setup = formerSetup().reversed(start.slot(), catalog, start.at().lsn(), reversed);
+    note("reversal", new Reversal(before, formerSetup().slot().name(), sealed.endOfWal(), heirs, setup));
+  }
+
+  Reversal reversal() throws SQLException {
+    return noted("reversal", Reversal.class);
+  }
+
+  /** The first time counts. */
+  void noteTime(Event event) throws SQLException {
+    if (SwitchoverRecord.detail(session, event.name(), Long.class).isEmpty()) {
+      note(event.name(), session.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e3)::int8"));
+    }
+  }
+
+  void noteLeftOut(List<PromotionReport.LeftOut> leftOut) throws SQLException {
+    note("left out", leftOut.toArray(PromotionReport.LeftOut[]::new));
+  }
+
+  Lsn endOfWal() throws SQLException {
+    return stream().mark();
+  }
+
+  SwitchoverReport report(
+      Config reversed, Optional<VerifyReport.Verdict> verdict, Map<String, Double> seconds)
+      throws SQLException {
+    Map<String, String> replicas = new TreeMap<>();
+    reversed.copies().forEach(copy -> replicas.put(copy.site(), copy.uri().toString()));
+    TimedLsn last = noted("drained", Drained.class).lastCommit();
+    long stopped = noted(Event.STOPPED.name(), Long.class);
+    long opened = noted(Event.OPENED.name(), Long.class);
+    Setup setup = reversal().setup();
+    return new SwitchoverReport(
+        uri.toString(),
+        replicas,
+        new SwitchoverReport.Commit(
+            last.lsn().toString(),
+            last.micros() == 0 ? null : Instant.EPOCH.plus(last.micros(), ChronoUnit.MICROS).toString()),
+        setup.start().toString(),
+        Instant.ofEpochMilli(stopped).toString(),
+        Instant.ofEpochMilli(opened).toString(),
+        (opened - stopped) / 1e3,
+        reversal().keptTables().size(),
+        List.copyOf(setup.catalog().closuresByName().keySet()),
+        List.of(noted("left out", PromotionReport.LeftOut[].class)),
+        verdict.orElse(null),
+        seconds);
+  }
+
+  private void note(String name, Object value) throws SQLException {
+    SwitchoverRecord.saveDetail(session, name, value);
+    details.put(name, value);
+  }
+
+  private <T> T noted(String name, Class<T> type) throws SQLException {
+    if (!details.containsKey(name)) {
+      details.put(name, SwitchoverRecord.detail(session, name, type).orElseThrow());
+    }
+    return type.cast(details.get(name));
+  }
+}

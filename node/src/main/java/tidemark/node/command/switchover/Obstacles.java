@@ -1,0 +1,173 @@
+package tidemark.node.command.switchover;
+
+import com.google.common.primitives.Ints;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.inplace.Workspace;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.source.ReversedSource;
+import tidemark.node.io.source.objects.SourceStop;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
+
+/**
+ * What keeps a site and the source from changing places, beside what would keep the site from being
+ * promoted. It changes nothing.
+ */
+record Obstacles(Config config, Site site, long mostWalSkipped) {
+  private static final String PROMOTE = " \"tidemark promote\" does not need that, but has no way back.";
+
+  /** Those that the configuration shows. */
+  void requireFittingShape() {
+    if (!(config.source() instanceof DatabaseUri source) || config.members().isEmpty()) {
+      throw new ConfigException(
+          "a switchover needs the replicator, and a source that is a PostgreSQL database",
+          "",
+          "Give --data-dir or --config.");
+    } else if (source.hasSeveralHosts()) {
+      throw new ConfigException(
+          "the source's URI has several hosts",
+          "The source becomes a replica, which has to be one server.",
+          "Restart Tidemark with only the primary's host in that URI.");
+    }
+    for (Site each : config.sites()) {
+      if (!each.heads().isEmpty()) {
+        throw new ConfigException(
+            "site %s is not one server".formatted(each.name()),
+            each.equals(site)
+                ? "Its shards' rows would have to be copied into one database while writes are stopped."
+                : "A row's shard depends on its table's OID, which is another on the new primary.",
+            each.equals(site)
+                ? "Choose a site of one server." + PROMOTE
+                : "Take that site out of the configuration, and add it again with empty databases afterwards.");
+      }
+    }
+  }
+
+  /** Those that the nodes and the databases show. */
+  List<Problem> find() throws InterruptedException {
+    List<Problem> problems = new ArrayList<>(ofTheReplicator());
+    Database source = Database.source((DatabaseUri) config.source());
+    Database asked = source;
+    try (Scope scope = new Scope()) {
+      Session old = source.open(scope, "check");
+      requireSuperuser(old, source.uri(), problems);
+      for (Copy copy : config.copies()) {
+        asked = Database.replica(copy.uri());
+        Session session = asked.open(scope, "check");
+        requireSuperuser(session, copy.uri(), problems);
+        PromotedCheck.problem(session, copy.uri()).ifPresent(problems::add);
+        if (problems.isEmpty() && copy.site().equals(site.name())) {
+          problems.addAll(ofThePair(old, session, copy.uri()));
+        }
+      }
+    } catch (SQLException e) {
+      problems.add(
+          SourceStop.refused(e) ? SourceStop.foundClosed(source.uri()) : asked.cannotUse(e));
+    }
+    return problems;
+  }
+
+  private List<Problem> ofTheReplicator() throws InterruptedException {
+    Optional<Status> status = StatusClient.ask(config);
+    if (status.isEmpty()) {
+      return List.of(new Problem("Tidemark is not running", "", "Start it, and try again."));
+    } else if (status.get().state() == Status.State.PAUSED) {
+      return List.of(new Problem("replication is paused", "", "Run \"tidemark resume\" first."));
+    }
+    return config.sites().stream()
+        .filter(each -> status.get().site(each.name()).filter(Status.Site::readable).isEmpty())
+        .map(
+            each ->
+                new Problem(
+                    "site %s does not answer readers".formatted(each.name()),
+                    "Every site has to reach the source's last commit.",
+                    "See \"tidemark status\", or take the site out of the configuration."))
+        .toList();
+  }
+
+  private static void requireSuperuser(Session session, DatabaseUri uri, List<Problem> problems)
+      throws SQLException {
+    if (!session.queryBoolean("SELECT current_setting('is_superuser')::bool")) {
+      problems.add(
+          new Problem(
+              "Tidemark's role is not a superuser at " + uri,
+              "A switchover takes over other roles' tables, and changes how their indexes are catalogued.",
+              "Run ALTER ROLE %s SUPERUSER there.".formatted(Sql.name(uri.user())) + PROMOTE));
+    }
+  }
+
+  private List<Problem> ofThePair(Session old, Session target, DatabaseUri uri)
+      throws SQLException {
+    List<Problem> problems = new ArrayList<>();
+    ReversedSource.obstacles(target)
+        .forEach(found -> problems.add(found.about("site " + site.name() + " as the new source")));
+    if (problems.isEmpty()) {
+      ReversedSource.tryReplicationLogin(uri);
+    }
+    Catalog catalog = new CatalogVersions(target).latest().source();
+    problems.addAll(
+        old.problems(
+            Sql.template(getClass(), "obstacles.sql", Map.of("ours", Workspace.OWN_SCHEMAS)),
+            Ints.toArray(ReducedCatalog.relations(catalog)),
+            Math.max(majorVersion(old), majorVersion(target))));
+    List<String> asText =
+        catalog.tables().stream()
+            .filter(table -> table.columns().stream().anyMatch(Table.Column::isKeptAsText))
+            .map(Table::qualifiedName)
+            .collect(Collectors.toCollection(ArrayList::new));
+    catalog.types().stream()
+        .filter(type -> !type.keptAsText().isEmpty())
+        .forEach(type -> asText.add(type.name()));
+    if (!asText.isEmpty()) {
+      problems.add(
+          new Problem(
+              "the replica keeps values as text in " + String.join(", ", asText),
+              "The two databases would not have the same types.",
+              "Change those types, or exclude their tables." + PROMOTE));
+    }
+    walGap(old, target, uri).ifPresent(problems::add);
+    return problems;
+  }
+
+  private static int majorVersion(Session session) throws SQLException {
+    return session.connection().getMetaData().getDatabaseMajorVersion();
+  }
+
+  private Optional<Problem> walGap(Session old, Session target, DatabaseUri uri)
+      throws SQLException {
+    Lsn theirs = old.lsn("SELECT pg_current_wal_lsn()");
+    long gap = theirs.bits() - target.lsn("SELECT pg_current_wal_lsn()").bits();
+    if (gap <= mostWalSkipped) {
+      return Optional.empty();
+    }
+    String segment =
+        target.text("SELECT pg_walfile_name(?::pg_lsn + 2 ^ 36::numeric)", theirs.toString());
+    return Optional.of(
+        new Problem(
+            "the WAL position at %s is %s below the source's".formatted(uri, Quantity.showBytes(gap)),
+            "So that no reader's LSN goes back, the switchover would write that much empty WAL there.",
+            "Allow that with --max-wal-skip. Or stop that server cleanly, run \"pg_resetwal -l %s\" on it, start it, and take a new base backup."
+                .formatted(segment)));
+  }
+}

@@ -1,0 +1,364 @@
+package tidemark.node.command.switchover;
+
+import tidemark.node.command.promote.PromotionRequest;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.switchover.SwitchoverPhase;
+import tidemark.core.switchover.SwitchoverStep;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Direction;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.inplace.InPlaceSync;
+import tidemark.node.bootstrap.inplace.Reversal;
+import tidemark.node.bootstrap.inplace.Seal;
+import tidemark.node.command.promote.Differences;
+import tidemark.node.command.promote.ProgressListener;
+import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.verify.Verification;
+import tidemark.node.command.verify.VerifyReport;
+import tidemark.node.command.verify.VerifyReportText;
+import tidemark.node.command.verify.VerifyRequest;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.SwitchoverRecord;
+import tidemark.node.io.source.objects.SourceStop;
+import tidemark.node.role.LocalNodes;
+import tidemark.node.role.SameReplicatorCheck;
+import tidemark.node.status.LsnWaiter;
+import tidemark.node.status.StatusClient;
+
+import tidemark.node.command.switchover.SteppedPromotion.Moment;
+
+/** Carries out the {@link SwitchoverStep}s. It resumes wherever an earlier attempt has stopped. */
+public final class Switchover {
+  private static final Duration OTHER_SITES_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration NODES_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+  private static final VerifyRequest ALL_ROWS = new VerifyRequest(List.of(), List.of(), 4, 100, Duration.ofSeconds(30), true);
+
+private final Scope scope;
+  private final SwitchoverRequest request;
+  private final ProgressListener listener;
+
+  /** In the direction from before this switchover. */
+  private final Config config;
+
+  private final Site site;
+  private final DatabaseUri source;
+  private final NewPrimary primary;
+  private final Seal seal;
+  private final Map<String, Double> seconds = new LinkedHashMap<>();
+
+  /** When it ends, the promotion opens a source that it has closed in vain. */
+  private final Scope promoting;
+
+  private final SteppedPromotion promotion;
+
+  private boolean prepared;
+  private boolean hasOpenedByItself;
+  private Optional<SwitchoverReport> report = Optional.empty();
+
+  /** Changes nothing. */
+  public Switchover(Scope scope, SwitchoverRequest request, ProgressListener listener)
+      throws SQLException, InterruptedException {
+    this.scope = scope;
+    this.request = request;
+    this.listener = listener;
+    Optional<SwitchoverRecord> last = SwitchoverRecord.lastDecided(request.config());
+    Optional<SwitchoverRecord> unfinished = last.filter(it -> it.phase() != SwitchoverPhase.DONE);
+    config =
+        unfinished
+            .map(SwitchoverRecord::before)
+            .or(() -> last.map(SwitchoverRecord::after))
+            .orElse(Direction.AS_CONFIGURED)
+            .applyTo(request.config());
+    site = chosenSite(unfinished.map(SwitchoverRecord::site));
+    obstacles().requireFittingShape();
+    source = (DatabaseUri) config.source();
+    seal = new Seal(source);
+    primary = new NewPrimary(scope, site.copies().get(0).uri());
+    promoting = scope.own(new Scope());
+    promotion = new SteppedPromotion(promoting, promotionRequest(), listener);
+  }
+
+  private Site chosenSite(Optional<String> unfinished) {
+    if (unfinished.isPresent() && request.site().isPresent() && !unfinished.equals(request.site())) {
+      throw new ConfigException(
+          "a switchover to site %s is unfinished".formatted(unfinished.get()),
+          "",
+          "Finish that one first: run \"tidemark switchover\" without --site.");
+    }
+    return config.namedOrOnlySite(unfinished.or(request::site));
+  }
+
+  private Obstacles obstacles() {
+    return new Obstacles(config, site, request.mostWalSkipped());
+  }
+
+  public PromotionRequest promotionRequest() {
+    return PromotionRequest.planned(new PromotionRequest.Replicator(config, site, Optional.empty()));
+  }
+
+  /** Whether an earlier attempt has left something to finish or to take back. */
+  public boolean isBegun() {
+    return primary.phase() != SwitchoverPhase.DONE;
+  }
+
+  /** For one that is not begun. */
+  public List<Problem> problems() throws InterruptedException {
+    SameReplicatorCheck.ofAll(config);
+    return obstacles().find();
+  }
+
+  /** What is about to happen. */
+  public String summary() {
+    return "%s will take the writes. The clients of %s will be disconnected, and it will be site %s."
+        .formatted(primary.uri(), source, site.name());
+  }
+
+  public SwitchoverReport run() throws Exception {
+    primary.lock();
+    try {
+      while (report.isEmpty()) {
+        take(SwitchoverStep.after(facts()));
+      }
+      return report.get();
+    } catch (ProblemException | SQLException e) {
+      promoting.close();
+      goBackIfPossible();
+      throw e;
+    }
+  }
+
+  private void goBackIfPossible() throws Exception {
+    boolean wasPrepared = prepared;
+    prepared = false;
+    try {
+      primary.lock();
+      if (wasPrepared && SwitchoverStep.after(facts()) == SwitchoverStep.GO_BACK) {
+        take(SwitchoverStep.GO_BACK);
+      }
+    } catch (ProblemException | SQLException e) {
+      // The first failure says more, and the next attempt goes back.
+    }
+  }
+
+  private SwitchoverStep.Facts facts() throws SQLException {
+    boolean fenced = primary.isFenced();
+    boolean reopened =
+        fenced
+            && primary.phase() == SwitchoverPhase.BEGUN
+            && !seal.hasStayedClosed(primary.record().stop());
+    return new SwitchoverStep.Facts(primary.phase(), prepared, fenced, reopened || hasOpenedByItself);
+  }
+
+  private void take(SwitchoverStep step) throws Exception {
+    String name = step.name().toLowerCase(Locale.ROOT);
+    listener.say("step: " + name.replace('_', ' '));
+    long started = System.nanoTime();
+    switch (step) {
+      case PREPARE -> prepare();
+      case DRAIN -> drain();
+      case GO_BACK -> goBack();
+      case SEAL -> seal();
+      case START_STREAM -> startStream();
+      case OPEN_WRITES -> openWrites();
+      case CONVERT -> convert();
+      case FOLLOW -> follow();
+      case GIVE_UP -> throw giveUp();
+    }
+    if (!hasOpenedByItself) {
+      primary.save(primary.record().in(step.result()));
+    }
+    seconds.put(name, (System.nanoTime() - started) / 1e9);
+  }
+
+  private void prepare() throws Exception {
+    List<Problem> problems = problems();
+    if (!problems.isEmpty()) {
+      throw new ProblemException(problems);
+    }
+    int attempt = 0;
+    try (Scope asking = new Scope()) {
+      for (Copy copy : config.copies()) {
+        Installation each = Installation.open(asking, copy.uri(), "check");
+        attempt = Math.max(attempt, each.stored().orElseThrow().attempt());
+      }
+      Direction before = Direction.of(config, primary.formerSetup().slot().attempt());
+      SwitchoverRecord record =
+          new SwitchoverRecord(
+              SwitchoverPhase.BEGUN,
+              site.name(),
+              before,
+              before.exchanging(site.name(), Math.max(attempt, before.attempt()) + 1),
+              "");
+      promotion.runTo(Moment.BEFORE_STOP);
+      primary.begin(record);
+      prepared = true;
+      Session old = Database.source(source).open(asking, "check");
+      listener.say("making a slot at " + primary.uri() + ", which waits for its server's open transactions");
+      primary.reserveAbove(() -> old.lsn("SELECT pg_current_wal_lsn()"));
+    }
+  }
+
+  private void drain() throws Exception {
+    try (Scope asking = new Scope()) {
+      SourceStop outside = SourceStop.connect(asking, source, "check");
+      primary.noteTime(NewPrimary.Event.STOPPED);
+      promotion.runTo(Moment.BEFORE_FENCE);
+      for (Site other : config.sites()) {
+        if (!other.equals(site)) {
+          awaitWhole(other, promotion.drainedTo());
+        }
+      }
+      primary.noteDrained(outside.version());
+    }
+    promotion.allow(Moment.BEFORE_OPEN);
+    promotion.runTo(Moment.AFTER_FENCE);
+  }
+
+  private void awaitWhole(Site other, Lsn last) throws Exception {
+    LsnWaiter waiter = LsnWaiter.at(other, () -> Optional.of(config));
+    boolean hasAll = waiter.await(last, Optional.of(OTHER_SITES_TIMEOUT)).isPresent();
+    try (Scope asking = new Scope()) {
+      if (!hasAll
+          || Database.replica(other.copies().get(0).uri())
+              .open(asking, "check")
+              .queryBoolean("SELECT true FROM tidemark.quarantined")) {
+        throw new ProblemException(
+            "site %s does not have all tables at the source's last commit".formatted(other.name()),
+            waiter.explain(last),
+            "Try again when it has caught up, or take it out of the configuration.");
+      }
+    }
+  }
+
+  /** A promotion of any site may have closed the source since. */
+  private void goBack() throws SQLException, InterruptedException {
+    try (Scope asking = new Scope()) {
+      SourceStop outside = SourceStop.connect(asking, source, "check");
+      NewPrimary.awaitNoPromotion(outside.session(), source);
+      if (outside.closedBy().isPresent()) {
+        for (Copy copy : config.copies()) {
+          PromotedCheck.refuse(Database.replica(copy.uri()).open(asking, "check"), copy.uri(), false);
+        }
+        outside.reopen();
+        listener.say("the source takes writes again");
+      }
+    }
+    primary.revoke();
+  }
+
+  private void seal() throws SQLException {
+    promotion.allow(Moment.BEFORE_OPEN);
+    primary.noteSealed(seal.apply(primary.formerSetup().slot().name()));
+  }
+
+  private void startStream() throws Exception {
+    seal.admit();
+    hasOpenedByItself = !promotion.runTo(Moment.BEFORE_OPEN);
+    if (!hasOpenedByItself) {
+      primary.startStream(reversed());
+    }
+  }
+
+  private void openWrites() throws Exception {
+    promotion.runTo(Moment.AFTER_OPEN);
+    promotion.allow(Moment.END);
+    primary.noteTime(NewPrimary.Event.OPENED);
+    if (request.onOpen().isPresent()) {
+      ClientRedirection.run(request.onOpen().get(), primary.uri(), listener);
+    }
+    PromotionReport promoted = promotion.finish();
+    primary.noteLeftOut(promoted.leftOut());
+    // The old source still has what is missing, and keeps it until that has been settled.
+    Optional<Problem> difference = Differences.in(promoted, config.accepted());
+    if (difference.isPresent()) {
+      throw new ProblemException(List.of(difference.get()));
+    }
+  }
+
+  private void convert() throws Exception {
+    Config reversed = reversed();
+    Reversal reversal = primary.reversal();
+    // It counts only where the new primary does not answer.
+    SwitchoverRecord duplicate = primary.record().in(SwitchoverPhase.DONE);
+    scope.runAll(
+        "converting",
+        reversed.copies().size(),
+        reversed.copies().stream()
+            .<Task>map(copy -> () -> new InPlaceSync(reversed, copy, reversal).run(duplicate))
+            .toList());
+  }
+
+  private void follow() throws Exception {
+    Config reversed = reversed();
+    Lsn now = primary.endOfWal();
+    for (Site each : reversed.sites()) {
+      awaitFollowing(reversed, each, now);
+    }
+    Optional<VerifyReport.Verdict> verdict = Optional.empty();
+    if (request.verifies()) {
+      listener.say("comparing the databases");
+      VerifyReport compared = new Verification(reversed, ALL_ROWS, unused -> {}).run();
+      verdict = Optional.of(compared.verdict());
+      if (compared.verdict() != VerifyReport.Verdict.SAME) {
+        listener.say(VerifyReportText.of(compared));
+      }
+    }
+    report = Optional.of(primary.report(reversed, verdict, seconds));
+  }
+
+  /** A backlog takes as long as it takes, but only while some node is running. */
+  private void awaitFollowing(Config reversed, Site each, Lsn lsn) throws Exception {
+    Supplier<Optional<Config>> present =
+        () -> Optional.of(LocalNodes.withPresentPorts(reversed));
+    LsnWaiter waiter = LsnWaiter.at(each, present);
+    for (long heard = System.nanoTime(); waiter.await(lsn, Optional.of(REPORT_INTERVAL)).isEmpty(); ) {
+      listener.say("  site %s: %s".formatted(each.name(), waiter.explain(lsn)));
+      if (StatusClient.ask(present.get().orElseThrow()).isPresent()) {
+        heard = System.nanoTime();
+      } else if (System.nanoTime() - heard > NODES_TIMEOUT.toNanos()) {
+        throw new ProblemException(
+            "the direction is reversed, but Tidemark is not running",
+            primary.uri() + " takes writes, and retains their WAL.",
+            "Start Tidemark as before, and run \"tidemark switchover\" again for its report.");
+      }
+    }
+  }
+
+  private ProblemException giveUp() throws SQLException {
+    primary.revoke();
+    return hasOpenedByItself
+        ? new ProblemException(
+            "\"tidemark promote\" has finished this switchover's promotion",
+            primary.uri() + " takes writes that no slot has kept, so the old source cannot follow it.",
+            "Replicate the new primary into an empty database.")
+        : new ProblemException(
+            "the source has been opened to its clients, or altered, since this switchover stopped it",
+            primary.uri() + " is fenced, and cannot get what the source has committed since.",
+            "Give that site an empty database, or run \"tidemark promote --source-lost\" to do without those commits.");
+  }
+
+  private Config reversed() {
+    return primary.record().after().applyTo(config);
+  }
+}

@@ -1,0 +1,21 @@
+-- A site's own records name the source's objects by their OIDs. These get the new primary's.
+CREATE TEMPORARY TABLE heir ON COMMIT DROP AS SELECT key::int4 AS old, value::int4 AS new FROM json_each_text({heirs});
+
+CREATE TEMPORARY TABLE followed ON COMMIT DROP AS TABLE tidemark_data.followed;
+DELETE FROM pg_temp.followed WHERE object NOT IN (SELECT old FROM pg_temp.heir) AND object IN (SELECT new FROM pg_temp.heir);
+UPDATE pg_temp.followed SET object = h.new FROM pg_temp.heir h WHERE object = h.old;
+DELETE FROM tidemark_data.followed;
+INSERT INTO tidemark_data.followed TABLE pg_temp.followed;
+
+UPDATE tidemark_data.owners_view SET serves = h.new FROM pg_temp.heir h WHERE serves = h.old;
+UPDATE tidemark_data.owners_view SET shows = h.new FROM pg_temp.heir h WHERE shows = h.old;
+
+CREATE TEMPORARY TABLE declared ON COMMIT DROP AS
+SELECT h.new, definition FROM tidemark_data.declared_indexes JOIN pg_temp.heir h ON relation = h.old;
+DELETE FROM tidemark_data.declared_indexes;
+INSERT INTO tidemark_data.declared_indexes TABLE pg_temp.declared;
+
+UPDATE tidemark_data.admissions SET list = NULL, filled_by = 0;
+DELETE FROM tidemark_data.sequences;
+DELETE FROM tidemark_data.last_whole;
+DELETE FROM tidemark_data.pending_indexes;

@@ -1,0 +1,26 @@
+-- What a database needs while it is turned into a replica of the new primary. It is dropped at the end.
+CREATE SCHEMA IF NOT EXISTS tidemark_switchover;
+DO $$ BEGIN
+  IF NOT (SELECT rolsuper FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'tidemark_switchover') THEN
+    RAISE 'the schema tidemark_switchover is not Tidemark''s; rename or drop it' USING ERRCODE = '42P06';
+  END IF;
+END $$;
+
+CREATE TABLE IF NOT EXISTS tidemark_switchover.finished (step text PRIMARY KEY);
+
+-- The tables that have the rows, each with the new primary's OID for it.
+CREATE TABLE IF NOT EXISTS tidemark_switchover.kept (heir int4 PRIMARY KEY, storage oid NOT NULL);
+
+CREATE OR REPLACE FUNCTION tidemark_switchover.refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'this database is no longer the primary' USING ERRCODE = '25006', DETAIL = 'A switchover is making it a replica.';
+END $$;
+
+CREATE OR REPLACE FUNCTION tidemark_switchover.run(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statement text;
+BEGIN
+  FOREACH statement IN ARRAY statements LOOP
+    EXECUTE statement;
+  END LOOP;
+END $$;
