@@ -47,7 +47,9 @@ public record Heirs(Map<Integer, Integer> byOldId) {
     return kept;
   }
 
-  /** The new catalog, in which the other tables are closed, such as those the replica had itself. */
+  /**
+   * The new catalog, in which the other tables are closed, such as those the replica had itself.
+   */
   public Catalog closingTheOthers(Catalog before, Catalog after, TimedLsn start) {
     Set<Integer> others = new TreeSet<>(after.tablesById().keySet());
     others.removeAll(after.closed().keySet());

@@ -1,5 +1,8 @@
 package tidemark.core.switchover;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -9,9 +12,6 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /**
  * Switches two modelled databases over and back, while clients write to whichever lets them. The
@@ -158,9 +158,7 @@ class SwitchoverSimulationTest {
 
     private void write() {
       List<Db> open = Stream.of(old, next).filter(Db::takesWrites).toList();
-      assertThat(open.size() < 2 || meddled)
-          .as("at most one takes writes")
-          .isTrue();
+      assertThat(open.size() < 2 || meddled).as("at most one takes writes").isTrue();
       for (Db each : open) {
         int commit = acknowledged.size();
         acknowledged.add(commit);
@@ -172,7 +170,8 @@ class SwitchoverSimulationTest {
     }
   }
 
-  private static Set<SwitchoverStep> search(Function<SwitchoverStep.Facts, SwitchoverStep> machine) {
+  private static Set<SwitchoverStep> search(
+      Function<SwitchoverStep.Facts, SwitchoverStep> machine) {
     Set<SwitchoverStep> taken = EnumSet.noneOf(SwitchoverStep.class);
     for (int seed = 0; seed < SEEDS; seed++) {
       taken.addAll(new World(seed, machine).play());
@@ -187,7 +186,13 @@ class SwitchoverSimulationTest {
 
   @Test
   void goingBackAfterTheFenceIsCaught() {
-    assertCaught(it -> new SwitchoverStep.Facts(it.phase(), it.prepared(), it.fenced() && it.prepared(), it.unkeptWrites() && it.prepared()));
+    assertCaught(
+        it ->
+            new SwitchoverStep.Facts(
+                it.phase(),
+                it.prepared(),
+                it.fenced() && it.prepared(),
+                it.unkeptWrites() && it.prepared()));
   }
 
   @Test

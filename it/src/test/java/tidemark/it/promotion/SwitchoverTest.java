@@ -1,5 +1,11 @@
 package tidemark.it.promotion;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Commands.json;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -21,12 +27,6 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.fixture.Commands.finish;
-import static tidemark.it.fixture.Commands.json;
-import static tidemark.it.fixture.Replication.eventually;
-import static tidemark.it.fixture.Replication.refusal;
-
 /** The scenario {@code switchover} has the load, the clients and the kills. */
 @StartsEarly
 class SwitchoverTest {
@@ -46,9 +46,7 @@ class SwitchoverTest {
       Database second = newer.createDatabase("shop");
       first.execute("CREATE TABLE drafts AS SELECT 7 AS n", "CALL trade(1)");
       // The replica's WAL has to be moved past the source's.
-      for (int segment = 0; segment < 8; segment++) {
-        first.execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()");
-      }
+      skipWal(first);
       try (Replication replication =
           Replication.between(
               first, second, cluster -> cluster.set("exclude", "[\"public.drafts\"]"))) {
@@ -81,6 +79,11 @@ class SwitchoverTest {
         second.execute("CALL trade(4)");
         assertFollows(first, second, "TABLE counter");
 
+        // This gap is not bridged.
+        skipWal(second);
+        arguments.add("--max-wal-skip=1MB");
+        assertFollows(first, second, "TABLE counter");
+        Lsn seen = first.consistentLsn().orElseThrow();
         JsonNode back = json(finish(cluster.command(arguments.toArray(String[]::new)), 0));
         assertThat(back.path("verify").asText()).isEqualTo("same");
         assertThat(first.rows(SCHEMA)).containsExactlyInAnyOrderElementsOf(schema);
@@ -88,6 +91,10 @@ class SwitchoverTest {
         assertThat(first.value("SELECT days, (TABLE drafts) FROM counter")).isEqualTo("4|7");
         first.execute("CALL trade(5)");
         assertFollows(second, first, "SELECT count(DISTINCT id), sum(twice) FROM events");
+        assertThat(back.path("lsn_offset").asText()).isEqualTo("1000000/0");
+        assertThat(second.consistentLsn().orElseThrow()).isGreaterThan(seen);
+        assertThat(refusal(second, "CALL tidemark.wait_for_lsn('FF/0', '10 ms')"))
+            .isEqualTo("57014");
       }
     }
   }
@@ -127,20 +134,28 @@ class SwitchoverTest {
 
         second.execute("INSERT INTO orders DEFAULT VALUES; UPDATE orders SET mood = 'cross'");
         for (Database replica : List.of(first, risk)) {
-          assertFollows(replica, second, "SELECT *, (TABLE totals), (TABLE notes) FROM orders ORDER BY id");
+          assertFollows(
+              replica, second, "SELECT *, (TABLE totals), (TABLE notes) FROM orders ORDER BY id");
           assertThat(valueAs("teller", replica, "SELECT count(*) FROM orders")).isEqualTo("3");
         }
         assertThat(risk.rows(FILES)).isEqualTo(files).hasSize(1);
         assertThat(risk.value("TABLE mine")).isEqualTo("11");
         assertThat(valueAs("analyst", risk, "TABLE rates")).isEqualTo("5");
 
-        second.execute("REVOKE SELECT ON orders FROM teller; ALTER TABLE rates ADD since date, DROP rate");
+        second.execute(
+            "REVOKE SELECT ON orders FROM teller; ALTER TABLE rates ADD since date, DROP rate");
         for (Database replica : List.of(first, risk)) {
           assertFollows(replica, second, "TABLE rates");
           assertThat(refusal(replica, "SET ROLE teller; TABLE orders")).isEqualTo("42501");
         }
         assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
       }
+    }
+  }
+
+  private static void skipWal(Database database) {
+    for (int segment = 0; segment < 6; segment++) {
+      database.execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()");
     }
   }
 
@@ -160,7 +175,8 @@ class SwitchoverTest {
     Lsn end = Lsn.parse(primary.value("SELECT pg_logical_emit_message(true, 'test', '')"));
     eventually(
         () -> {
-          assertThat(replica.consistentLsn().filter(lsn -> lsn.covers(end))).isPresent();
+          assertThat(refusal(replica, "CALL tidemark.wait_for_lsn('" + end + "', '1 s')"))
+              .isEmpty();
           assertThat(refusal(replica, query)).isEmpty(); // A table may be being copied.
         });
     assertThat(replica.rows(query)).isEqualTo(primary.rows(query));

@@ -1,8 +1,5 @@
 package tidemark.it.security;
 
-import tidemark.it.fixture.Tools;
-import tidemark.lab.rig.PgBouncer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 
@@ -14,7 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.Tools;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.PgBouncer;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
@@ -30,7 +29,9 @@ class PoolerTest {
   void aSessionKnowsItsBackendThoughAPoolerNamesAnother() throws IOException, SQLException {
     try (Scratch scratch = Scratch.create("pooler");
         Scope scope = new Scope()) {
-      Database pooled = PgBouncer.start(Tools.require("pgbouncer"), Servers.newDatabase(), "session", scratch).pooled();
+      Database pooled =
+          PgBouncer.start(Tools.require("pgbouncer"), Servers.newDatabase(), "session", scratch)
+              .pooled();
 
       Session session =
           tidemark.node.base.postgres.Database.replica(DatabaseUri.parse(pooled.uri()))

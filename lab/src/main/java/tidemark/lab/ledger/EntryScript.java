@@ -18,9 +18,13 @@ record EntryScript(Traffic traffic, Administrator administrator) implements Tell
     }
   }
 
-  @Override public void prepare(Connection connection) throws SQLException { setUp(connection); }
+  @Override
+  public void prepare(Connection connection) throws SQLException {
+    setUp(connection);
+  }
 
-@Override public void commit(Connection connection, int number) throws SQLException {
+  @Override
+  public void commit(Connection connection, int number) throws SQLException {
     administrator.awaitPartitionsFor(number);
     book(traffic, connection, List.of(number));
   }
@@ -47,7 +51,8 @@ record EntryScript(Traffic traffic, Administrator administrator) implements Tell
     return traffic.rows(number);
   }
 
-  static void book(Traffic traffic, Connection connection, List<Integer> numbers) throws SQLException {
+  static void book(Traffic traffic, Connection connection, List<Integer> numbers)
+      throws SQLException {
     List<Entry> entries = numbers.stream().map(traffic::entry).toList();
     long[] all = new long[4 * entries.stream().mapToInt(Entry::size).sum()];
     int next = 0;

@@ -48,7 +48,8 @@ public record PgBouncer(Database pooled, Path file, ChildProcess process) {
       command.add("--user=nobody");
     }
     ChildProcess process = ChildProcess.start(scratch, "pgbouncer-" + mode, command);
-    if (!Wait.until(START_TIMEOUT, () -> !process.isAlive() || process.log().contains("process up"))) {
+    if (!Wait.until(
+        START_TIMEOUT, () -> !process.isAlive() || process.log().contains("process up"))) {
       throw process.failure("did not start");
     }
     process.requireAlive();

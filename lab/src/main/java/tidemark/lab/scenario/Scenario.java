@@ -12,7 +12,8 @@ enum Scenario {
   IN_STEP,
   THROTTLE,
   CRASH,
-  FAILOVER, SWITCHOVER;
+  FAILOVER,
+  SWITCHOVER;
 
   /** What the user chooses, besides the scenario and its variant. */
   record Choices(ScenarioSource.Kind source, Scale scale, long seed) {}
@@ -25,13 +26,18 @@ enum Scenario {
       case IN_STEP -> InStepScenario.variants();
       case THROTTLE -> ThrottleScenario.variants();
       case CRASH -> CrashScenario.variants();
-      case FAILOVER -> FailoverScenario.variants(); case SWITCHOVER -> SwitchoverScenario.variants();
+      case FAILOVER -> FailoverScenario.variants();
+      case SWITCHOVER -> SwitchoverScenario.variants();
     };
   }
 
   /** Runs that cover the faults of all variants on as few clusters as possible. */
   List<Variant> combinedRuns() {
-    return switch (this) { case FAILOVER -> FailoverScenario.combinedRuns(); case SWITCHOVER -> SwitchoverScenario.combinedRuns(); default -> variants(); };
+    return switch (this) {
+      case FAILOVER -> FailoverScenario.combinedRuns();
+      case SWITCHOVER -> SwitchoverScenario.combinedRuns();
+      default -> variants();
+    };
   }
 
   ScenarioReport play(Variant variant, Choices choices, PrintStream out) {
@@ -46,8 +52,11 @@ enum Scenario {
         choices.scale().channels(),
         choices.seed());
     if (this == SWITCHOVER) {
- ScenarioReport report = new SwitchoverScenario(variant, choices, out).play(); out.print(report.text()); return report; }
-try (ScenarioServers servers = new ScenarioServers(needs, choices.source(), choices.seed());
+      ScenarioReport report = new SwitchoverScenario(variant, choices, out).play();
+      out.print(report.text());
+      return report;
+    }
+    try (ScenarioServers servers = new ScenarioServers(needs, choices.source(), choices.seed());
         ScenarioRun run = new ScenarioRun(servers, choices, out)) {
       ScenarioReport report = run.play(this + "/" + variant.name(), variant.script());
       out.print(report.text());

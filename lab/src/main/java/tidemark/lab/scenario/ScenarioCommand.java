@@ -69,8 +69,10 @@ public final class ScenarioCommand implements Callable<Integer> {
     if (!(scale.rate() > 0 && stretch > 0)) {
       throw new ConfigException("--rate and --stretch must be above 0", "", "");
     }
-    if (scenario == Scenario.SWITCHOVER) { source = ScenarioSource.Kind.POSTGRES; }
-List<Variant> variants = chosenVariants();
+    if (scenario == Scenario.SWITCHOVER) {
+      source = ScenarioSource.Kind.POSTGRES;
+    }
+    List<Variant> variants = chosenVariants();
     return Scratch.exitCodeOf(() -> play(variants, new Scenario.Choices(source, scale, seed)));
   }
 

@@ -18,8 +18,11 @@ record ScenarioReport(
   String text() {
     StringBuilder text = new StringBuilder("\n");
     findings.forEach(finding -> text.append(finding.text()).append('\n'));
-    if (lag == null) { return text.toString(); }
-text.append(String.format(
+    if (lag == null) {
+      return text.toString();
+    }
+    text.append(
+        String.format(
             Locale.ROOT,
             "%n%10s  p50 %,.0f ms, p99 %,.0f ms, worst %,.0f ms, %.1f s above 1 s%n",
             "lag",

@@ -120,7 +120,9 @@ final class SwitchingClients implements AutoCloseable {
 
   private Connection toThePrimary() throws SQLException {
     String hosts =
-        databases.stream().map(each -> each.host() + ":" + each.port()).collect(Collectors.joining(","));
+        databases.stream()
+            .map(each -> each.host() + ":" + each.port())
+            .collect(Collectors.joining(","));
     return DriverManager.getConnection(
         "jdbc:postgresql://%s/%s?user=postgres&targetServerType=primary&hostRecheckSeconds=0"
             .formatted(hosts, databases.get(0).name()));

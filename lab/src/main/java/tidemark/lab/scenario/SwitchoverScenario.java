@@ -86,7 +86,8 @@ final class SwitchoverScenario {
 
   ScenarioReport play() {
     Map<String, String> settings =
-        Map.of("shared_buffers", scale.pick("2GB", "128MB"), "max_wal_size", scale.pick("3GB", "1GB"));
+        Map.of(
+            "shared_buffers", scale.pick("2GB", "128MB"), "max_wal_size", scale.pick("3GB", "1GB"));
     int tables = variant.equals(WIDE) ? scale.pick(2000, 200) : scale.pick(500, 14);
     try (Postgres one = Postgres.start(settings);
         Postgres other = Postgres.start(settings)) {
@@ -132,9 +133,13 @@ final class SwitchoverScenario {
       findings.promise(
           "no sequence value is repeated, and every read balances and never goes back",
           clients.violations().isEmpty(),
-          "%,d values, %,d reads %s".formatted(clients.tickets(), clients.reads(), clients.violations()));
+          "%,d values, %,d reads %s"
+              .formatted(clients.tickets(), clients.reads(), clients.violations()));
       Set<String> now = Set.copyOf(first.rows(SCHEMA));
-List<String> changed = Stream.concat(schema.stream(), now.stream()).filter(line -> schema.contains(line) != now.contains(line)).toList();
+      List<String> changed =
+          Stream.concat(schema.stream(), now.stream())
+              .filter(line -> schema.contains(line) != now.contains(line))
+              .toList();
       findings.promise(
           "the source has its schema back, and each table its file",
           changed.isEmpty(),
@@ -144,12 +149,21 @@ List<String> changed = Stream.concat(schema.stream(), now.stream()).filter(line 
 
   private LocalCluster start(Database source, Database replica) {
     LocalCluster.Builder builder =
-        LocalCluster.between(source.uri(), replica).shape(ClusterShape.RUN).channels(scale.channels());
-    return (scale.size() == Scale.Size.SMALL ? builder.jvmOption("-XX:TieredStopAtLevel=1") : builder).start();
+        LocalCluster.between(source.uri(), replica)
+            .shape(ClusterShape.RUN)
+            .channels(scale.channels());
+    return (scale.size() == Scale.Size.SMALL
+            ? builder.jvmOption("-XX:TieredStopAtLevel=1")
+            : builder)
+        .start();
   }
 
   private void switchOver(
-      String way, LocalCluster cluster, SwitchingClients clients, List<String> command, Database to) {
+      String way,
+      LocalCluster cluster,
+      SwitchingClients clients,
+      List<String> command,
+      Database to) {
     long entries = clients.entries();
     Wait.sleep(scale.warmUp());
     findings.figure(
@@ -167,7 +181,8 @@ List<String> changed = Stream.concat(schema.stream(), now.stream()).filter(line 
     long ended = System.nanoTime();
     out.print(last.log());
     if (!isDone(to)) {
-      throw new ProblemException("the switchover has failed", last.logTail() + cluster.logTails(), "");
+      throw new ProblemException(
+          "the switchover has failed", last.logTail() + cluster.logTails(), "");
     }
     Lsn now = endOfWal(to);
     if (!Wait.until(TIMEOUT, () -> clients.areServed(ended, now))) {
@@ -179,14 +194,18 @@ List<String> changed = Stream.concat(schema.stream(), now.stream()).filter(line 
           .forEach(
               (client, seconds) ->
                   findings.seconds(
-                      way + ": no commit for a client " + client, seconds, variant.equals(WIDE) ? 5 : 3));
+                      way + ": no commit for a client " + client,
+                      seconds,
+                      variant.equals(WIDE) ? 5 : 3));
       findings.seconds(way + ": the whole command", (double) (ended - began) / 1e9, 60);
     }
     last.log()
         .lines()
         .filter(line -> line.startsWith("{"))
         .map(line -> Json.read(line, JsonNode.class).path("verify").asText())
-        .forEach(verdict -> findings.promise(way + ": verify's verdict", verdict.equals("same"), verdict));
+        .forEach(
+            verdict ->
+                findings.promise(way + ": verify's verdict", verdict.equals("same"), verdict));
   }
 
   /** A step may pass before its kill, and the last attempt may finish. Returns that attempt. */
@@ -229,7 +248,10 @@ List<String> changed = Stream.concat(schema.stream(), now.stream()).filter(line 
   private static boolean isDone(Database primary) {
     Wait.until(
         TIMEOUT,
-        () -> primary.rows("SELECT FROM pg_stat_activity WHERE application_name = 'tidemark-switchover'").isEmpty());
+        () ->
+            primary
+                .rows("SELECT FROM pg_stat_activity WHERE application_name = 'tidemark-switchover'")
+                .isEmpty());
     return primary.value("SELECT to_regclass('tidemark.promotion') IS NOT NULL").equals("t")
         && primary
             .value("SELECT value::json ->> 'phase' FROM tidemark.switchover WHERE name = 'state'")

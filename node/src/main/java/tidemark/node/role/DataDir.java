@@ -1,7 +1,5 @@
 package tidemark.node.role;
 
-import tidemark.node.base.config.Direction;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -23,6 +21,7 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Decoding;
+import tidemark.node.base.config.Direction;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.config.SourceUri;
@@ -57,7 +56,9 @@ public final class DataDir implements AutoCloseable {
           OVERRIDDEN,
           OVERRIDDEN + ".new",
           OWNER,
-          OWNER + ".new", DIRECTION, DIRECTION + ".new",
+          OWNER + ".new",
+          DIRECTION,
+          DIRECTION + ".new",
           FORMAT,
           FORMAT + ".new",
           LOCK);
@@ -265,12 +266,15 @@ public final class DataDir implements AutoCloseable {
       boolean isChosen = !outdated || run.decoding() == Decoding.PHYSICAL;
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
-      return direction(path).applyTo(ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
-          .withSites(run.sites())
-          .withDecoding(isChosen && run.decoding() != null ? run.decoding() : Decoding.AUTO)
-          .withSelection(run.selection())
-          .withTls(Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
-          .withMembers(List.of(member(path, run.port()))));
+      return direction(path)
+          .applyTo(
+              ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
+                  .withSites(run.sites())
+                  .withDecoding(isChosen && run.decoding() != null ? run.decoding() : Decoding.AUTO)
+                  .withSelection(run.selection())
+                  .withTls(
+                      Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
+                  .withMembers(List.of(member(path, run.port()))));
     } catch (IOException e) {
       throw new ConfigException(
           "found no replicator in " + path,

@@ -1,7 +1,5 @@
 package tidemark.node.role;
 
-import java.util.function.Consumer;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -10,8 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,7 +70,9 @@ public final class Node {
   /** Runs until the process is told to stop, or its configuration turns out to be wrong. */
   public static void run(
       Config config,
-      NodeConfig self, KnownDirection direction, Optional<InetSocketAddress> listen,
+      NodeConfig self,
+      KnownDirection direction,
+      Optional<InetSocketAddress> listen,
       Supplier<TableSelection> selection)
       throws Exception {
     Node node = new Node(self, direction, Optional.of(selection));
@@ -82,14 +82,17 @@ public final class Node {
       if (listen.isPresent()) {
         Optional<TlsIdentity> identity =
             TlsIdentity.current().filter(unused -> DataDir.hasOperatorsCertificates(config));
-        String page = StatusServer.start(node.servers, () -> direction.applyTo(config), listen.get(), identity);
+        String page =
+            StatusServer.start(
+                node.servers, () -> direction.applyTo(config), listen.get(), identity);
         LOG.info("the status page is at {}", page);
       }
       node.serve(config);
     } catch (InterruptedException e) {
       onSignal.join(); // The scope was closed by a signal.
     } finally {
-      Runtime.getRuntime().removeShutdownHook(onSignal); stop(node.roles, node.servers);
+      Runtime.getRuntime().removeShutdownHook(onSignal);
+      stop(node.roles, node.servers);
     }
   }
 
@@ -107,7 +110,8 @@ public final class Node {
   /** Starts the node's servers, which outlast a switchover, and runs the other roles. */
   private void serve(Config given) throws Exception {
     Supplier<Config> present = () -> direction.applyTo(given);
-    Config config = direction.passing(given, now -> PeerAddressCheck.refuseOtherReplicators(now, self));
+    Config config =
+        direction.passing(given, now -> PeerAddressCheck.refuseOtherReplicators(now, self));
     Optional<BooleanSupplier> inQuorum =
         self.roles().contains(NodeConfig.Role.COORDINATION)
             ? Optional.of(
@@ -169,7 +173,8 @@ public final class Node {
                 new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer, isDemoted)
                     ::run);
         case GATE ->
-            start.accept(new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
+            start.accept(
+                new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
         case APPLY -> {
           ApplyRole apply = new ApplyRole(config, self, zooKeeper, ledgers);
           start.accept(() -> demotions.runUnlessDemoted(role, apply::run));

@@ -133,7 +133,10 @@ public final class SameReplicatorCheck {
                 new Claim(
                     "The data directory " + member.dataDir(),
                     owner.id(),
-                    Optional.of(owner.slot()).filter(slot -> slot.attempt() >= DataDir.direction(member.dataDir()).attempt())));
+                    Optional.of(owner.slot())
+                        .filter(
+                            slot ->
+                                slot.attempt() >= DataDir.direction(member.dataDir()).attempt())));
   }
 
   private static List<Claim> claimsOfServers(Config config) {

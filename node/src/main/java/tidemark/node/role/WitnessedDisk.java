@@ -1,8 +1,5 @@
 package tidemark.node.role;
 
-import java.util.function.Supplier;
-import tidemark.node.io.replica.SwitchoverRecord;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
@@ -31,6 +29,7 @@ import tidemark.node.base.task.Signal;
 import tidemark.node.embedded.DiskProof;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.SwitchoverRecord;
 
 /**
  * Does the I/O for {@link DiskHeartbeats}. The count is in a file among the server's own. Its
@@ -65,7 +64,7 @@ final class WitnessedDisk implements DiskProof {
 
   /** With fewer than three servers, none can do without another anyway. */
   static Starter of(Supplier<Config> present, NodeConfig self, NodeConfig.Role role) {
-Config config = present.get();
+    Config config = present.get();
     if (config.membersWith(role).size() < 3) {
       return (run, folder) -> NONE;
     }
@@ -79,7 +78,9 @@ Config config = present.get();
         disk.untold.add(due);
         run.spawnQuietlyWithRetry(
             "witnessing the disk on " + copy.name(),
-            scope -> disk.keepTelling(scope, present.get().copy(copy.name()), copies.indexOf(copy), due));
+            scope ->
+                disk.keepTelling(
+                    scope, present.get().copy(copy.name()), copies.indexOf(copy), due));
       }
       run.spawnWithRetry(new Retry(role + ": counting heartbeats"), disk::keepCounting);
       return disk;
@@ -120,9 +121,9 @@ Config config = present.get();
       throws SQLException, InterruptedException {
     Session session = Database.replica(copy.uri()).open(scope, "witness", TIMEOUTS);
     while (!isFollowing(session)) {
- if (SwitchoverRecord.decidedOn(session, copy.uri()).isPresent()) {
- return; // The copy may have another address by now.
- }
+      if (SwitchoverRecord.decidedOn(session, copy.uri()).isPresent()) {
+        return; // The copy may have another address by now.
+      }
       Thread.sleep(1000);
     }
     if (!session.hasRelation(sequence)) {

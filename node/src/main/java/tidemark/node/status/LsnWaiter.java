@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
+import tidemark.core.switchover.LsnEra;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
@@ -177,7 +178,7 @@ public final class LsnWaiter {
   private void keepAsking(Session session, DatabaseUri uri)
       throws SQLException, InterruptedException {
     for (; ; Thread.sleep(ASK_MILLIS)) {
-      Lsn lsn = session.lsn("SELECT tidemark.consistent_lsn()::text");
+      Lsn lsn = LsnEra.position(session.lsn("SELECT tidemark.consistent_lsn()::text"));
       answering = Optional.of(uri);
       Optional<Lsn> before = seen.getAndUpdate(known -> Optional.of(known.orElse(lsn).max(lsn)));
       if (!before.equals(seen.get())) {

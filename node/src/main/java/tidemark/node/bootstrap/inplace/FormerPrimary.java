@@ -56,7 +56,8 @@ final class FormerPrimary {
   void setAside(Task installing) throws Exception {
     SourceObjects.remove(session, reversal.oldSlot());
     if (PromotedCheck.isPromoted(session)) {
-      session.execute("DROP SCHEMA IF EXISTS tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      session.execute(
+          "DROP SCHEMA IF EXISTS tidemark, tidemark_data, tidemark_retired_views CASCADE");
     }
     installing.run();
     hideTables();
@@ -84,7 +85,9 @@ final class FormerPrimary {
     dropTheRest();
     takeOverTypesAndSchemas();
     if (!config.accepted().has(Accepted.Kind.WITHOUT, Accepted.LARGE_OBJECTS)) {
-      while (session.number("SELECT count(lo_unlink(oid)) FROM (TABLE pg_largeobject_metadata LIMIT 100) some_objects") > 0) {}
+      while (session.number(
+              "SELECT count(lo_unlink(oid)) FROM (TABLE pg_largeobject_metadata LIMIT 100) some_objects")
+          > 0) {}
     }
   }
 
@@ -156,7 +159,8 @@ final class FormerPrimary {
   }
 
   private int[] typesOfTheReplica() {
-    Set<Integer> needed = Set.copyOf(Lists.transform(reversal.setup().catalog().types(), UserType::id));
+    Set<Integer> needed =
+        Set.copyOf(Lists.transform(reversal.setup().catalog().types(), UserType::id));
     return reversal.heirs().byOldId().entrySet().stream()
         .filter(each -> needed.contains(each.getValue()))
         .mapToInt(Map.Entry::getKey)

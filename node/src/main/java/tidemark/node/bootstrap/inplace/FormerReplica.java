@@ -23,7 +23,8 @@ record FormerReplica(Workspace workspace, Reversal reversal) {
     new FormerState(session).forget(); // It is about to lose its rows.
 
     // The rows of a large transaction that the stop has rolled back may still be there.
-    session.execute("UPDATE tidemark_data.tag_range SET tables = retired WHERE state <> 'COMMITTED'");
+    session.execute(
+        "UPDATE tidemark_data.tag_range SET tables = retired WHERE state <> 'COMMITTED'");
     Set<String> done = Set.copyOf(session.texts("SELECT heir FROM tidemark_switchover.kept"));
     Map<Integer, Table> old = reversal.before().tablesById();
     for (Map.Entry<Integer, Table> each : reversal.keptTables().entrySet()) {

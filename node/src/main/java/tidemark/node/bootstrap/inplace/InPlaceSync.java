@@ -73,7 +73,8 @@ public final class InPlaceSync {
     workspace.once(
         "setting aside",
         wasPrimary
-            ? () -> new FormerPrimary(workspace, reversal, config).setAside(() -> begin(installation))
+            ? () ->
+                new FormerPrimary(workspace, reversal, config).setAside(() -> begin(installation))
             : () -> new FormerReplica(workspace, reversal).setAside(() -> begin(installation)));
     // A sync drops all storage, so none may follow the first adoption.
     workspace.once("making the storage", () -> syncWithoutRows(scope, installation));
@@ -92,7 +93,11 @@ public final class InPlaceSync {
             layout ->
                 "SELECT tidemark_switchover.adopt('%d', '%s', %b, %b); ANALYZE %s"
                     .formatted(
-                        layout.table().id(), layout.current(), restamps, !wasPrimary, layout.versions())));
+                        layout.table().id(),
+                        layout.current(),
+                        restamps,
+                        !wasPrimary,
+                        layout.versions())));
     workspace.runInOrder(
         "SELECT format('SELECT tidemark_switchover.try_dropping(%L, %L)', 'TABLE', c.oid::regclass)"
             + " FROM tidemark_switchover.kept JOIN pg_class c ON c.oid = storage");
@@ -144,7 +149,8 @@ public final class InPlaceSync {
     @Override
     public Optional<DefinitionReading> definitions() throws SQLException {
       try (Scope reading = new Scope()) {
-        return new DefinitionReader(Database.source(primary).open(reading, "definitions")).tryRead();
+        return new DefinitionReader(Database.source(primary).open(reading, "definitions"))
+            .tryRead();
       }
     }
 

@@ -16,7 +16,7 @@ import tidemark.node.bootstrap.setup.Setup;
  */
 public record Reversal(Catalog before, String oldSlot, Lsn oldEnd, Heirs heirs, Setup setup) {
   /** The new tables whose rows the replicas have, by their old ids. */
-public Map<Integer, Table> keptTables() {
+  public Map<Integer, Table> keptTables() {
     return heirs.keptTables(before, setup.catalog());
   }
 }

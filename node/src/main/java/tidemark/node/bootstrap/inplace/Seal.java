@@ -1,9 +1,8 @@
 package tidemark.node.bootstrap.inplace;
 
-import java.util.List;
-
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
@@ -48,11 +47,15 @@ public record Seal(DatabaseUri uri) {
    * @param objects see {@link Workspace#objectsOf}
    * @param unpromoted the rows of {@code unpromoted.sql}
    */
-  public record Sealed(Lsn endOfWal, Map<String, Integer> objects, List<String> unpromoted) {
+  public record Sealed(
+      Lsn endOfWal,
+      Map<String, Integer> objects,
+      List<String> unpromoted,
+      List<String> cutoffGrants) {
     /** Gives a promoted database what it still lacks of this one. It may be repeated. */
     public void complete(Session promoted) throws SQLException {
       if (!unpromoted.isEmpty()) {
-        promoted.execute(Sql.load(Seal.class, "regenerate.sql"));
+        promoted.execute(Sql.load(Seal.class, "complete.sql"));
         Workspace.runInOrder(promoted, unpromoted);
       }
     }
@@ -78,7 +81,11 @@ public record Seal(DatabaseUri uri) {
       workspace.runInOrder(
           Sql.template(Seal.class, "unsealed.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
       workspace.flush();
-      return new Sealed(end, Workspace.objectsOf(session), session.texts(Sql.load(Seal.class, "unpromoted.sql")));
+      return new Sealed(
+          end,
+          Workspace.objectsOf(session),
+          session.texts(Sql.load(Seal.class, "unpromoted.sql")),
+          session.texts(Sql.load(Seal.class, "cutoff-grants.sql")));
     }
   }
 

@@ -82,7 +82,8 @@ public final class Workspace {
 
   /** Runs the work, unless an earlier attempt has finished it. */
   void once(String step, Task work) throws Exception {
-    if (!session.queryBoolean("SELECT true FROM tidemark_switchover.finished WHERE step = ?", step)) {
+    if (!session.queryBoolean(
+        "SELECT true FROM tidemark_switchover.finished WHERE step = ?", step)) {
       work.run();
       session.call("INSERT INTO tidemark_switchover.finished VALUES (?)", step);
     }
@@ -91,10 +92,10 @@ public final class Workspace {
   /** Runs the statements that the query gives, in their order. */
   void runInOrder(String query, Object... parameters) throws SQLException {
     runInOrder(session, session.texts(query, parameters));
-}
+  }
 
-static void runInOrder(Session session, List<String> statements) throws SQLException {
-for (List<String> some : Lists.partition(statements, STATEMENTS_PER_TRANSACTION)) {
+  static void runInOrder(Session session, List<String> statements) throws SQLException {
+    for (List<String> some : Lists.partition(statements, STATEMENTS_PER_TRANSACTION)) {
       session.execute(String.join(";\n", some));
     }
   }

@@ -158,6 +158,7 @@ public final class ClusterBootstrap {
       Optional<Setup> reversed =
           Setup.on(first).filter(found -> found.slot().attempt() > old.slot().attempt());
       StoredAdmissions.update(zooKeeper, leadership, ofTheOldSource -> Admissions.NONE);
+      leadership.delete(Znodes.PAUSE);
       if (reversed.isEmpty() || StoredAdmissions.hasBeenFed(first)) {
         discard(old, zooKeeper, leadership);
         return Optional.empty();
@@ -294,7 +295,9 @@ public final class ClusterBootstrap {
                 scope,
                 resync.isPresent() ? snapshot.lsn() : Lsn.ZERO,
                 InitialSync.connections(config));
-    Setup setup = Setup.first(id, snapshot.slot(), catalog, plan, config);
+    Setup setup =
+        Setup.first(
+            id, snapshot.slot(), catalog, plan, config, previous.map(Setup::lsnEra).orElse(0));
     attach(targets, setup, zooKeeper, leadership);
     for (Target target : resync.isPresent() ? targets : List.<Target>of()) {
       FullResyncRequest.fulfil(target.installation().session());

@@ -141,7 +141,8 @@ public final class FullResync {
         && present.isPresent()
         && later.get().id().equals(present.get().id())
         && later.get().slot().attempt() > present.get().slot().attempt()
-        && !StoredDirection.outdates(zooKeeper, present.get()) && hasLostSlot(present.get())) {
+        && !StoredDirection.outdates(zooKeeper, present.get())
+        && hasLostSlot(present.get())) {
       LOG.warn("the queues are older than the last resync, so they are rebuilt from the source");
       Setup.discard(leadership);
       new SchemaHistory(zooKeeper, present.get()).erase();

@@ -1,7 +1,5 @@
 package tidemark.node.bootstrap.setup;
 
-import tidemark.core.routing.RoutingPlanner;
-
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.SQLException;
@@ -16,6 +14,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.VersionedFormat;
 import tidemark.core.routing.CapturePartition;
 import tidemark.core.routing.RoutingPlan;
+import tidemark.core.routing.RoutingPlanner;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
@@ -42,6 +41,7 @@ import tidemark.node.io.source.Source;
  * @param madeAt nothing above this LSN was published before these queues were made
  * @param vouched the copies had taken nothing above this LSN then, so capture may add commits of
  *     its own only above it
+ * @param lsnEra see {@link tidemark.core.switchover.LsnEra}
  */
 public record Setup(
     int format,
@@ -54,7 +54,8 @@ public record Setup(
     long queues,
     Lsn start,
     Lsn madeAt,
-    Lsn vouched) {
+    Lsn vouched,
+    int lsnEra) {
   private static final String PATH = Znodes.SETUP;
   private static final long WATCH_MILLIS = 500;
 
@@ -77,7 +78,7 @@ public record Setup(
 
   /** The result of an initial sync. The queues begin where the plan does, at the snapshot's LSN. */
   static Setup first(
-      String id, Source.Slot slot, Catalog catalog, RoutingPlan plan, Config config) {
+      String id, Source.Slot slot, Catalog catalog, RoutingPlan plan, Config config, int lsnEra) {
     return new Setup(
         VersionedFormat.STATE.written(),
         id,
@@ -89,17 +90,18 @@ public record Setup(
         new SecureRandom().nextLong(),
         plan.since(),
         plan.since(),
-        plan.since());
+        plan.since(),
+        lsnEra);
   }
 
   /**
    * The set-up that follows this one when the stream is reversed. The tables have other ids now, so
    * they are planned anew.
    */
-  public Setup reversed(Source.Slot next, Catalog tables, Lsn since, Config config) {
+  public Setup reversed(Source.Slot next, Catalog tables, Lsn since, Lsn oldEnd, Config config) {
     RoutingPlan plan =
         new RoutingPlanner(channels(), config.shards(), config.plan()).plan(tables.tables(), since);
-    return first(id, next, tables, plan, config);
+    return first(id, next, tables, plan, config, since.covers(oldEnd) ? lsnEra : lsnEra + 1);
   }
 
   /** Empty until the initial sync is complete. */
@@ -189,7 +191,8 @@ public record Setup(
         new SecureRandom().nextLong(),
         next.start(),
         now,
-        EarlyClosures.aligned(taken));
+        EarlyClosures.aligned(taken),
+        lsnEra);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */

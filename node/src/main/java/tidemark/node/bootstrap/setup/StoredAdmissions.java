@@ -139,7 +139,8 @@ public final class StoredAdmissions {
 
   /** False for a copy that a switchover has made, until some capture attempt has met it. */
   static boolean hasBeenFed(Installation copy) throws SQLException {
-    return !on(copy.session()).equals(Admissions.NONE) || fed(copy).stream().anyMatch(each -> each.attempt() != 0);
+    return !on(copy.session()).equals(Admissions.NONE)
+        || fed(copy).stream().anyMatch(each -> each.attempt() != 0);
   }
 
   public static long stampOf(Installation copy) throws SQLException {

@@ -1,13 +1,12 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.base.config.Config;
-import tidemark.node.role.KnownDirection;
-
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.role.DataDir;
+import tidemark.node.role.KnownDirection;
 
 /** The options that say where a replicator keeps its settings and its queues. */
 final class LocationOptions {

@@ -1,7 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.role.KnownDirection;
-
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -13,6 +11,7 @@ import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.ReloadedSelection;
 import tidemark.node.role.DataDir;
+import tidemark.node.role.KnownDirection;
 import tidemark.node.role.Node;
 import tidemark.node.role.SameReplicatorCheck;
 
@@ -53,7 +52,11 @@ final class NodeCommand implements Callable<Integer> {
       KnownDirection direction = new KnownDirection(self.dataDir());
       SameReplicatorCheck.ofNode(direction.applyTo(config), self);
       Node.run(
-          config, self, direction, listen.address(), new ReloadedSelection(config, this::read, unused -> {}));
+          config,
+          self,
+          direction,
+          listen.address(),
+          new ReloadedSelection(config, this::read, unused -> {}));
     }
     return 0;
   }

@@ -14,9 +14,7 @@ import tidemark.core.quarantine.PromotionChoice;
 import tidemark.node.Json;
 import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
-import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.config.Site;
 import tidemark.node.command.promote.Differences;
 import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionHooks;
@@ -100,7 +98,8 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
     PromotionRequest request =
         new PromotionRequest(
             servers,
-            config.map(known -> new PromotionRequest.Replicator(known, known.namedOrOnlySite(site), id)),
+            config.map(
+                known -> new PromotionRequest.Replicator(known, known.namedOrOnlySite(site), id)),
             sourceLost,
             choice,
             acceptOldGrants);
@@ -135,5 +134,4 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
         "Promote the replica? A promoted database cannot be made a replica again.",
         "nothing was changed");
   }
-
 }

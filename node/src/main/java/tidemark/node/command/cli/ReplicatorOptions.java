@@ -31,7 +31,9 @@ final class ReplicatorOptions {
         .file()
         .filter(path -> !DataDir.wasUsed(location.dataDir()))
         .map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE))
-        .filter(read -> read.members().isEmpty()).map(location::directed).orElseGet(this::config);
+        .filter(read -> read.members().isEmpty())
+        .map(location::directed)
+        .orElseGet(this::config);
   }
 
   /**
@@ -48,8 +50,7 @@ final class ReplicatorOptions {
 
   /** Also loads a certificate, if the replicator's nodes require one. */
   Config config() {
-    Optional<Config> file =
-        location.file().map(path -> readFile());
+    Optional<Config> file = location.file().map(path -> readFile());
     Config config = file.filter(read -> !read.members().isEmpty()).orElseGet(() -> lastRun(file));
     config
         .tls()

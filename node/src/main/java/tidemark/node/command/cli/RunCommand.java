@@ -1,7 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.role.KnownDirection;
-
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -18,6 +16,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.Preflight;
 import tidemark.node.bootstrap.setup.ReplicaAdvisoryLock;
 import tidemark.node.role.DataDir;
+import tidemark.node.role.KnownDirection;
 import tidemark.node.role.Node;
 import tidemark.node.role.SameReplicatorCheck;
 
@@ -54,13 +53,14 @@ final class RunCommand implements Callable<Integer> {
     Optional<InetSocketAddress> address = listen.address();
     listen.secure(given, DataDir.member(dataDir, 0));
     boolean resuming = DataDir.wasUsed(dataDir);
-KnownDirection direction = new KnownDirection(dataDir);
+    KnownDirection direction = new KnownDirection(dataDir);
     if (!resuming) {
       // Nothing is written meanwhile, so an address that was mistyped can simply be corrected.
       awaitUnlessStopped(() -> direction.passing(given, Preflight::awaitPassing));
     }
     try (Scope scope = new Scope()) {
-      ReplicaAdvisoryLock.take(scope, direction.applyTo(given).replica(), resuming); run(scope, given, direction, resuming, address);
+      ReplicaAdvisoryLock.take(scope, direction.applyTo(given).replica(), resuming);
+      run(scope, given, direction, resuming, address);
     }
     return 0;
   }
@@ -75,7 +75,12 @@ KnownDirection direction = new KnownDirection(dataDir);
     }
   }
 
-  private void run(Scope scope, Config given, KnownDirection direction, boolean resuming, Optional<InetSocketAddress> address)
+  private void run(
+      Scope scope,
+      Config given,
+      KnownDirection direction,
+      boolean resuming,
+      Optional<InetSocketAddress> address)
       throws Exception {
     Path dataDir = location.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {

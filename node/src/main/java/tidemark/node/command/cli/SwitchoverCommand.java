@@ -55,7 +55,7 @@ final class SwitchoverCommand implements Callable<Integer> {
   @Option(
       names = "--max-wal-skip",
       paramLabel = "SIZE",
-      defaultValue = "16GB",
+      defaultValue = "4GB",
       description =
           "How much empty WAL the new primary may write to pass the old one's LSN (default: ${DEFAULT-VALUE}).")
   private String maxWalSkip;
@@ -102,7 +102,8 @@ final class SwitchoverCommand implements Callable<Integer> {
     try {
       return Quantity.bytes(maxWalSkip);
     } catch (IllegalArgumentException e) {
-      throw new ConfigException("--max-wal-skip is not a size", e.getMessage(), "Write it as 16GB.");
+      throw new ConfigException(
+          "--max-wal-skip is not a size", e.getMessage(), "Write it as 16GB.");
     }
   }
 

@@ -17,6 +17,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
+import tidemark.core.switchover.LsnEra;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.config.TableSelection;
@@ -131,10 +132,11 @@ public final class Export {
       reader.call("SELECT set_config('tidemark.as_of', ?, false)", request.cutoff().get());
     }
     lsn =
-        reader.lsn(
-            request.cutoff().isPresent()
-                ? "SELECT tidemark.consistent_lsn()"
-                : "SELECT tidemark.pin()");
+        LsnEra.position(
+            reader.lsn(
+                request.cutoff().isPresent()
+                    ? "SELECT tidemark.consistent_lsn()"
+                    : "SELECT tidemark.pin()"));
     shards.clear();
     for (Copy copy : request.site().copies()) {
       if (copy.shard().number() == shards.size()) {

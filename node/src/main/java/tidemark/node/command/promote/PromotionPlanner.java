@@ -141,8 +141,8 @@ final class PromotionPlanner {
     steps.require(
         ConversionPhase.CONVERT,
         "tidemark.consistent_lsn()",
-        "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn"
-            .formatted(lsn));
+        "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn + %d"
+            .formatted(lsn, server.session().number("TABLE tidemark.lsn_offset")));
     new ConversionPlanner(server.session(), promotedTables, steps).plan(closed);
     List<Session> shards = chosen.copies().stream().map(SiteServer::session).toList();
     new SequencePlanner(promotedTables, shards, inputs.sequences(), lsn).addTo(steps);

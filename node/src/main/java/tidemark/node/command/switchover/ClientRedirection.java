@@ -11,14 +11,20 @@ final class ClientRedirection {
 
   private ClientRedirection() {}
 
-  /** A failure is only reported: the switchover cannot go back, and the primary needs its replica. */
+  /**
+   * A failure is only reported: the switchover cannot go back, and the primary needs its replica.
+   */
   static void run(String command, DatabaseUri primary, ProgressListener listener)
       throws IOException, InterruptedException {
     // Standard output is for the report.
     ProcessBuilder builder =
         new ProcessBuilder("/bin/sh", "-c", "exec >&2 </dev/null\n" + command).inheritIO();
-    builder.environment().put("TIDEMARK_PRIMARY_HOST", primary.eachHost().get(0).keywords().get("host"));
-    builder.environment().put("TIDEMARK_PRIMARY_PORT", primary.eachHost().get(0).keywords().get("port"));
+    builder
+        .environment()
+        .put("TIDEMARK_PRIMARY_HOST", primary.eachHost().get(0).keywords().get("host"));
+    builder
+        .environment()
+        .put("TIDEMARK_PRIMARY_PORT", primary.eachHost().get(0).keywords().get("port"));
     builder.environment().put("TIDEMARK_PRIMARY_DATABASE", primary.database());
     Process process = builder.start();
     if (!process.waitFor(TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

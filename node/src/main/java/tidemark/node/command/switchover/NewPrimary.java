@@ -15,6 +15,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.switchover.Heirs;
+import tidemark.core.switchover.LsnEra;
 import tidemark.core.switchover.SwitchoverPhase;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
@@ -45,6 +46,8 @@ final class NewPrimary {
 
   /** How far the old source's WAL may grow during the drain, without a segment being switched. */
   private static final long WAL_MARGIN_BYTES = 32 << 20;
+
+  private static final long MOST_SKIPPED_IN_THE_STOP = 256 << 20;
 
   /** What a drill's report gives the time of. */
   enum Event {
@@ -86,7 +89,8 @@ final class NewPrimary {
 
   /** Keeps other switchovers out, and waits until a killed one can no longer commit its fence. */
   void lock() throws SQLException, InterruptedException {
-    await(session, "another switchover is running on " + uri, "SELECT pg_try_advisory_lock(?)", LOCK);
+    await(
+        session, "another switchover is running on " + uri, "SELECT pg_try_advisory_lock(?)", LOCK);
     awaitNoPromotion(session, uri);
     record = SwitchoverRecord.on(session);
   }
@@ -106,7 +110,8 @@ final class NewPrimary {
       throws SQLException, InterruptedException {
     for (long since = System.nanoTime(); !session.queryBoolean(query, parameter); ) {
       if (System.nanoTime() - since > LOCK_TIMEOUT.toNanos()) {
-        throw new ProblemException(refusal, "", "Wait for it. If it hangs, end it and its sessions.");
+        throw new ProblemException(
+            refusal, "", "Wait for it. If it hangs, end it and its sessions.");
       }
       Thread.sleep(POLL_MILLIS);
     }
@@ -161,9 +166,9 @@ final class NewPrimary {
   }
 
   /** Does all for the new slot that can be done while the old source takes writes. */
-  void reserveAbove(Position old) throws SQLException {
+  void reserveAbove(Position old, long mostWalSkipped) throws SQLException {
     for (int pass = 0; pass < 2; pass++) {
-      stream().moveWalAbove(new Lsn(old.read().bits() + WAL_MARGIN_BYTES));
+      stream().moveWalAbove(new Lsn(old.read().bits() + WAL_MARGIN_BYTES), mostWalSkipped);
       stream().reserve();
     }
   }
@@ -190,16 +195,21 @@ final class NewPrimary {
   }
 
   /** {@code reversed} is the configuration in the new direction. */
-  void startStream(Config reversed) throws Exception {
+  void startStream(Config reversed, long mostWalSkipped) throws Exception {
     Seal.Sealed sealed = noted("sealed", Seal.Sealed.class);
     Catalog before = noted("drained", Drained.class).catalog();
     sealed.complete(session);
-stream().moveWalAbove(sealed.endOfWal());
+    stream().moveWalAbove(sealed.endOfWal(), Math.min(mostWalSkipped, MOST_SKIPPED_IN_THE_STOP));
     ReversedSource.Start start = stream().start(open(), reversed.selection(), reversed.replica());
+    session.execute(String.join(";\n", sealed.cutoffGrants()));
     Heirs heirs = Heirs.of(sealed.objects(), Workspace.objectsOf(session));
     Catalog catalog = heirs.closingTheOthers(before, start.catalog(), start.at());
-    Setup setup = formerSetup().reversed(start.slot(), catalog, start.at().lsn(), reversed);
-    note("reversal", new Reversal(before, formerSetup().slot().name(), sealed.endOfWal(), heirs, setup));
+    Setup setup =
+        formerSetup()
+            .reversed(start.slot(), catalog, start.at().lsn(), sealed.endOfWal(), reversed);
+    note(
+        "reversal",
+        new Reversal(before, formerSetup().slot().name(), sealed.endOfWal(), heirs, setup));
   }
 
   Reversal reversal() throws SQLException {
@@ -209,7 +219,9 @@ stream().moveWalAbove(sealed.endOfWal());
   /** The first time counts. */
   void noteTime(Event event) throws SQLException {
     if (SwitchoverRecord.detail(session, event.name(), Long.class).isEmpty()) {
-      note(event.name(), session.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e3)::int8"));
+      note(
+          event.name(),
+          session.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e3)::int8"));
     }
   }
 
@@ -235,8 +247,11 @@ stream().moveWalAbove(sealed.endOfWal());
         replicas,
         new SwitchoverReport.Commit(
             last.lsn().toString(),
-            last.micros() == 0 ? null : Instant.EPOCH.plus(last.micros(), ChronoUnit.MICROS).toString()),
+            last.micros() == 0
+                ? null
+                : Instant.EPOCH.plus(last.micros(), ChronoUnit.MICROS).toString()),
         setup.start().toString(),
+        LsnEra.offset(setup.lsnEra()).toString(),
         Instant.ofEpochMilli(stopped).toString(),
         Instant.ofEpochMilli(opened).toString(),
         (opened - stopped) / 1e3,

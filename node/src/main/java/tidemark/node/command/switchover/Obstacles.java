@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import tidemark.core.Problem;
-import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -16,7 +15,6 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.config.Quantity;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -34,8 +32,16 @@ import tidemark.node.status.StatusClient;
  * What keeps a site and the source from changing places, beside what would keep the site from being
  * promoted. It changes nothing.
  */
-record Obstacles(Config config, Site site, long mostWalSkipped) {
-  private static final String PROMOTE = " \"tidemark promote\" does not need that, but has no way back.";
+record Obstacles(Config config, Site site) {
+  private static final String PROMOTE =
+      " \"tidemark promote\" does not need that, but has no way back.";
+
+  private static final String CUTOFFS =
+      """
+      SELECT format('site %s keeps cut-offs: %s', ?, string_agg(name, ', ')), 'A switchover ends them.',
+        'Save each with "tidemark export" if you need it, and run "tidemark cutoff drop".'
+      FROM tidemark_data.cutoff WHERE ended = 9223372036854775807 AND lost IS NULL AND expires_at > now() HAVING count(*) > 0
+      """;
 
   /** Those that the configuration shows. */
   void requireFittingShape() {
@@ -77,6 +83,9 @@ record Obstacles(Config config, Site site, long mostWalSkipped) {
         Session session = asked.open(scope, "check");
         requireSuperuser(session, copy.uri(), problems);
         PromotedCheck.problem(session, copy.uri()).ifPresent(problems::add);
+        if (problems.isEmpty()) {
+          problems.addAll(session.problems(CUTOFFS, copy.site()));
+        }
         if (problems.isEmpty() && copy.site().equals(site.name())) {
           problems.addAll(ofThePair(old, session, copy.uri()));
         }
@@ -146,28 +155,11 @@ record Obstacles(Config config, Site site, long mostWalSkipped) {
               "The two databases would not have the same types.",
               "Change those types, or exclude their tables." + PROMOTE));
     }
-    walGap(old, target, uri).ifPresent(problems::add);
+
     return problems;
   }
 
   private static int majorVersion(Session session) throws SQLException {
     return session.connection().getMetaData().getDatabaseMajorVersion();
-  }
-
-  private Optional<Problem> walGap(Session old, Session target, DatabaseUri uri)
-      throws SQLException {
-    Lsn theirs = old.lsn("SELECT pg_current_wal_lsn()");
-    long gap = theirs.bits() - target.lsn("SELECT pg_current_wal_lsn()").bits();
-    if (gap <= mostWalSkipped) {
-      return Optional.empty();
-    }
-    String segment =
-        target.text("SELECT pg_walfile_name(?::pg_lsn + 2 ^ 36::numeric)", theirs.toString());
-    return Optional.of(
-        new Problem(
-            "the WAL position at %s is %s below the source's".formatted(uri, Quantity.showBytes(gap)),
-            "So that no reader's LSN goes back, the switchover would write that much empty WAL there.",
-            "Allow that with --max-wal-skip. Or stop that server cleanly, run \"pg_resetwal -l %s\" on it, start it, and take a new base backup."
-                .formatted(segment)));
   }
 }

@@ -1,14 +1,13 @@
 package tidemark.node.command.switchover;
 
-import tidemark.node.command.promote.PromotionHooks;
-import tidemark.node.command.promote.PromotionRequest;
-
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.ProgressListener;
 import tidemark.node.command.promote.Promotion;
+import tidemark.node.command.promote.PromotionHooks;
 import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.promote.PromotionRequest;
 
 /** A planned promotion on a thread of its own, which goes only as far as it has been told to. */
 final class SteppedPromotion implements PromotionHooks {

@@ -1,7 +1,5 @@
 package tidemark.node.command.switchover;
 
-import tidemark.node.command.promote.PromotionRequest;
-
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -31,6 +29,8 @@ import tidemark.node.bootstrap.inplace.Seal;
 import tidemark.node.command.promote.Differences;
 import tidemark.node.command.promote.ProgressListener;
 import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.promote.PromotionRequest;
+import tidemark.node.command.switchover.SteppedPromotion.Moment;
 import tidemark.node.command.verify.Verification;
 import tidemark.node.command.verify.VerifyReport;
 import tidemark.node.command.verify.VerifyReportText;
@@ -44,17 +44,16 @@ import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.StatusClient;
 
-import tidemark.node.command.switchover.SteppedPromotion.Moment;
-
 /** Carries out the {@link SwitchoverStep}s. It resumes wherever an earlier attempt has stopped. */
 public final class Switchover {
   private static final Duration OTHER_SITES_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration NODES_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration NODES_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
-  private static final VerifyRequest ALL_ROWS = new VerifyRequest(List.of(), List.of(), 4, 100, Duration.ofSeconds(30), true);
+  private static final VerifyRequest ALL_ROWS =
+      new VerifyRequest(List.of(), List.of(), 4, 100, Duration.ofSeconds(30), true);
 
-private final Scope scope;
+  private final Scope scope;
   private final SwitchoverRequest request;
   private final ProgressListener listener;
 
@@ -100,7 +99,9 @@ private final Scope scope;
   }
 
   private Site chosenSite(Optional<String> unfinished) {
-    if (unfinished.isPresent() && request.site().isPresent() && !unfinished.equals(request.site())) {
+    if (unfinished.isPresent()
+        && request.site().isPresent()
+        && !unfinished.equals(request.site())) {
       throw new ConfigException(
           "a switchover to site %s is unfinished".formatted(unfinished.get()),
           "",
@@ -110,11 +111,12 @@ private final Scope scope;
   }
 
   private Obstacles obstacles() {
-    return new Obstacles(config, site, request.mostWalSkipped());
+    return new Obstacles(config, site);
   }
 
   public PromotionRequest promotionRequest() {
-    return PromotionRequest.planned(new PromotionRequest.Replicator(config, site, Optional.empty()));
+    return PromotionRequest.planned(
+        new PromotionRequest.Replicator(config, site, Optional.empty()));
   }
 
   /** Whether an earlier attempt has left something to finish or to take back. */
@@ -167,7 +169,8 @@ private final Scope scope;
         fenced
             && primary.phase() == SwitchoverPhase.BEGUN
             && !seal.hasStayedClosed(primary.record().stop());
-    return new SwitchoverStep.Facts(primary.phase(), prepared, fenced, reopened || hasOpenedByItself);
+    return new SwitchoverStep.Facts(
+        primary.phase(), prepared, fenced, reopened || hasOpenedByItself);
   }
 
   private void take(SwitchoverStep step) throws Exception {
@@ -214,8 +217,9 @@ private final Scope scope;
       primary.begin(record);
       prepared = true;
       Session old = Database.source(source).open(asking, "check");
-      listener.say("making a slot at " + primary.uri() + ", which waits for its server's open transactions");
-      primary.reserveAbove(() -> old.lsn("SELECT pg_current_wal_lsn()"));
+      listener.say(
+          "making a slot at " + primary.uri() + ", which waits for its server's open transactions");
+      primary.reserveAbove(() -> old.lsn("SELECT pg_current_wal_lsn()"), request.mostWalSkipped());
     }
   }
 
@@ -258,7 +262,8 @@ private final Scope scope;
       NewPrimary.awaitNoPromotion(outside.session(), source);
       if (outside.closedBy().isPresent()) {
         for (Copy copy : config.copies()) {
-          PromotedCheck.refuse(Database.replica(copy.uri()).open(asking, "check"), copy.uri(), false);
+          PromotedCheck.refuse(
+              Database.replica(copy.uri()).open(asking, "check"), copy.uri(), false);
         }
         outside.reopen();
         listener.say("the source takes writes again");
@@ -276,7 +281,7 @@ private final Scope scope;
     seal.admit();
     hasOpenedByItself = !promotion.runTo(Moment.BEFORE_OPEN);
     if (!hasOpenedByItself) {
-      primary.startStream(reversed());
+      primary.startStream(reversed(), request.mostWalSkipped());
     }
   }
 
@@ -329,10 +334,10 @@ private final Scope scope;
 
   /** A backlog takes as long as it takes, but only while some node is running. */
   private void awaitFollowing(Config reversed, Site each, Lsn lsn) throws Exception {
-    Supplier<Optional<Config>> present =
-        () -> Optional.of(LocalNodes.withPresentPorts(reversed));
+    Supplier<Optional<Config>> present = () -> Optional.of(LocalNodes.withPresentPorts(reversed));
     LsnWaiter waiter = LsnWaiter.at(each, present);
-    for (long heard = System.nanoTime(); waiter.await(lsn, Optional.of(REPORT_INTERVAL)).isEmpty(); ) {
+    for (long heard = System.nanoTime();
+        waiter.await(lsn, Optional.of(REPORT_INTERVAL)).isEmpty(); ) {
       listener.say("  site %s: %s".formatted(each.name(), waiter.explain(lsn)));
       if (StatusClient.ask(present.get().orElseThrow()).isPresent()) {
         heard = System.nanoTime();
@@ -350,7 +355,8 @@ private final Scope scope;
     return hasOpenedByItself
         ? new ProblemException(
             "\"tidemark promote\" has finished this switchover's promotion",
-            primary.uri() + " takes writes that no slot has kept, so the old source cannot follow it.",
+            primary.uri()
+                + " takes writes that no slot has kept, so the old source cannot follow it.",
             "Replicate the new primary into an empty database.")
         : new ProblemException(
             "the source has been opened to its clients, or altered, since this switchover stopped it",

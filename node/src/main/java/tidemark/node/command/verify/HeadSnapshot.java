@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import tidemark.core.log.Lsn;
+import tidemark.core.switchover.LsnEra;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
@@ -32,7 +33,7 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
             new Database("head", uri).open(scope, "verify").withNetworkTimeout(timeout);
         awaitLsn(session, least, timeout);
         session.execute(Sql.BEGIN_SNAPSHOT);
-        Lsn lsn = session.lsn("SELECT tidemark.consistent_lsn()");
+        Lsn lsn = LsnEra.position(session.lsn("SELECT tidemark.consistent_lsn()"));
         session.execute("SAVEPOINT unlocked");
         HeadSnapshot snapshot = new HeadSnapshot(uri, session, lsn);
         snapshot.query(own -> own.number(TOUCH_EACH_SHARD));
@@ -61,7 +62,7 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
       throws SQLException, InterruptedException {
     long movedNanos = System.nanoTime();
     for (Lsn last = Lsn.ZERO; !last.covers(least); Thread.sleep(POLL_MILLIS)) {
-      Lsn now = session.lsn("SELECT tidemark.consistent_lsn()");
+      Lsn now = LsnEra.position(session.lsn("SELECT tidemark.consistent_lsn()"));
       movedNanos = now.equals(last) ? movedNanos : System.nanoTime();
       last = now;
       if (System.nanoTime() - movedNanos > timeout.toNanos()) {

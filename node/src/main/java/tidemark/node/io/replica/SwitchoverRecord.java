@@ -36,18 +36,30 @@ public record SwitchoverRecord(
   }
 
   /** The record of a switchover that can no longer go back. A plain promotion makes it void. */
-public static Optional<SwitchoverRecord> decidedOn(Session session, DatabaseUri uri) throws SQLException {
-Optional<SwitchoverRecord> found = on(session); boolean counts = found.isPresent() && found.get().hasFenced(session)
- && (found.get().after.source().equals(uri.location()) || !PromotedCheck.isPromoted(session));
- return counts ? found : Optional.empty();
+  public static Optional<SwitchoverRecord> decidedOn(Session session, DatabaseUri uri)
+      throws SQLException {
+    Optional<SwitchoverRecord> found = on(session);
+    boolean counts =
+        found.isPresent()
+            && found.get().hasFenced(session)
+            && (found.get().after.source().equals(uri.location())
+                || !PromotedCheck.isPromoted(session));
+    return counts ? found : Optional.empty();
   }
 
   /** The latest such record on the databases that answer. */
   public static Optional<SwitchoverRecord> lastDecided(Config config) {
     record Found(SwitchoverRecord record, boolean isOriginal) {}
     return Direction.databases(config).values().parallelStream()
-        .flatMap(uri -> decidedAt(uri).filter(it -> it.isAbout(config)).map(it -> new Found(it, it.after.source().equals(uri.location()))).stream())
-        .max(Comparator.comparingInt((Found each) -> each.record.after.attempt()).thenComparing(Found::isOriginal))
+        .flatMap(
+            uri ->
+                decidedAt(uri)
+                    .filter(it -> it.isAbout(config))
+                    .map(it -> new Found(it, it.after.source().equals(uri.location())))
+                    .stream())
+        .max(
+            Comparator.comparingInt((Found each) -> each.record.after.attempt())
+                .thenComparing(Found::isOriginal))
         .map(Found::record);
   }
 
@@ -64,7 +76,8 @@ Optional<SwitchoverRecord> found = on(session); boolean counts = found.isPresent
   private boolean isAbout(Config config) {
     Set<String> named = new HashSet<>();
     Direction.databases(config).values().forEach(uri -> named.add(uri.location()));
-    return named.contains(after.source()) && after.sites().values().stream().anyMatch(named::contains);
+    return named.contains(after.source())
+        && after.sites().values().stream().anyMatch(named::contains);
   }
 
   /** A plain promotion fences the site too, but has stopped the source anew. */
@@ -102,12 +115,16 @@ Optional<SwitchoverRecord> found = on(session); boolean counts = found.isPresent
   }
 
   /** Says only that the direction is the one from before. */
-public SwitchoverRecord revoked() { return new SwitchoverRecord(SwitchoverPhase.DONE, site, before, before, ""); }
+  public SwitchoverRecord revoked() {
+    return new SwitchoverRecord(SwitchoverPhase.DONE, site, before, before, "");
+  }
 
   /** Keeps what a later step needs. */
   public static void saveDetail(Session session, String name, Object value) throws SQLException {
     session.call(
-        "INSERT INTO " + TABLE + " VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET value = excluded.value",
+        "INSERT INTO "
+            + TABLE
+            + " VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET value = excluded.value",
         name,
         Json.write(value));
   }

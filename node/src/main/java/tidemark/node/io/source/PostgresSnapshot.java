@@ -75,7 +75,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
-    catalog = describe(session, slot.name())
+    catalog =
+        describe(session, slot.name())
             .committedAt(
                 new TimedLsn(
                     export.lsn(),

@@ -19,9 +19,9 @@ import tidemark.node.io.source.objects.SourceObjects;
 /**
  * Makes a site that is being promoted a source, in the moment before it takes writes.
  *
- * <p>Creating a slot waits for the open transactions of the whole server. So a temporary one is made
- * while the old source still takes writes, and is then only advanced and copied. If the command is
- * killed before that, no slot is left to retain WAL.
+ * <p>Creating a slot waits for the open transactions of the whole server. So a temporary one is
+ * made while the old source still takes writes, and is then only advanced and copied. If the
+ * command is killed before that, no slot is left to retain WAL.
  */
 public final class ReversedSource {
   /** Where the reversed stream begins. */
@@ -29,7 +29,7 @@ public final class ReversedSource {
 
   private final Scope scope;
   private final Database database;
-  
+
   private final String name;
   private final String temporary;
 
@@ -40,7 +40,7 @@ public final class ReversedSource {
 
   public ReversedSource(Scope scope, DatabaseUri uri, Session holder, String name) {
     this.scope = scope;
-    
+
     this.name = name;
     database = Database.source(uri);
     this.holder = holder;
@@ -50,7 +50,8 @@ public final class ReversedSource {
   /** What keeps the database's server from being a source. */
   public static List<Problem> obstacles(Session session) throws SQLException {
     List<Problem> problems =
-        new ArrayList<>(session.problems(Sql.load(PostgresSource.class, "check-server.sql"), false));
+        new ArrayList<>(
+            session.problems(Sql.load(PostgresSource.class, "check-server.sql"), false));
     problems.addAll(session.problems(PostgresSource.CHECK_READING));
     return problems;
   }
@@ -63,11 +64,14 @@ public final class ReversedSource {
   }
 
   /**
-   * Switches WAL segments until the server's position is above this LSN of the old source. An LSN
-   * thus stays a position in the source's WAL, and still never goes back.
+   * Switches WAL segments until the server's position is above this LSN of the old source, unless
+   * that takes more than so many bytes. Readers then need no new {@link
+   * tidemark.core.switchover.LsnEra}.
    */
-  public void moveWalAbove(Lsn floor) throws SQLException {
-    while (floor.covers(mark())) {
+  public void moveWalAbove(Lsn floor, long mostBytes) throws SQLException {
+    for (long gap = floor.bits() - mark().bits();
+        gap >= 0 && gap <= mostBytes;
+        gap = floor.bits() - mark().bits()) {
       holder.execute("SELECT pg_switch_wal()");
     }
   }

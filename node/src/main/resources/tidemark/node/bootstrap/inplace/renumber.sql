@@ -15,6 +15,15 @@ SELECT h.new, definition FROM tidemark_data.declared_indexes JOIN pg_temp.heir h
 DELETE FROM tidemark_data.declared_indexes;
 INSERT INTO tidemark_data.declared_indexes TABLE pg_temp.declared;
 
+-- The new primary's LSNs may be below the old source's.
+UPDATE tidemark_data.shard SET collected = 0, rebuilt_at = 0;
+UPDATE tidemark_data.full_resync SET floor = 0, source_limit = 0;
+UPDATE tidemark_data.pause SET lsn = 0;
+UPDATE tidemark_data.followed SET since = since * 0, due_at = due_at * 0;
+UPDATE tidemark.replaced_views SET since = 0;
+DELETE FROM tidemark_data.attached;
+DELETE FROM tidemark_data.site_node;
+
 UPDATE tidemark_data.admissions SET list = NULL, filled_by = 0;
 DELETE FROM tidemark_data.sequences;
 DELETE FROM tidemark_data.last_whole;

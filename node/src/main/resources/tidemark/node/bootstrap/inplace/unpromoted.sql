@@ -1,4 +1,4 @@
--- Statements that give the new primary what a promotion does not, and the way back needs. They call regenerate.sql.
+-- Statements that give the new primary what a promotion does not, and the way back needs. They call complete.sql.
 SELECT format('SELECT pg_temp.regenerate(%L, %L, %L)', attrelid::regclass, attname, pg_get_expr(adbin, adrelid))
 FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's'
 UNION ALL
@@ -6,3 +6,9 @@ UNION ALL
 SELECT format('SELECT pg_temp.comment_on_array(%L, %L)', typrelid::regclass, description)
 FROM pg_type JOIN pg_description ON (classoid, objoid) = ('pg_type'::regclass, typarray)
 WHERE typrelid <> 0 AND description ^@ 'Before Tidemark, '
+UNION ALL
+-- From 18 on a NOT NULL has a name. That of a partition is its parent's.
+SELECT format('SELECT pg_temp.name_not_nulls(%L, %L, %L)', conrelid::regclass, array_agg(attname), array_agg(conname))
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_attribute ON (attrelid, attnum) = (conrelid, conkey[1])
+WHERE contype = 'n' AND conrelid >= 16384 AND conname <> concat(relname, '_', attname, '_not_null')
+GROUP BY conrelid

@@ -233,7 +233,7 @@ END $$;
 
 {freed_names}
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() END;
+  RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() + (TABLE tidemark.lsn_offset) END;
 
 -- Each channel's position. A channel with no part above the consistent LSN counts as being at that LSN, however old its
 -- last part is. A channel that was loaded from a snapshot has reached the snapshot's LSN, although its stored resolved

@@ -58,7 +58,8 @@ class SchemaHistoryTest {
           1,
           Lsn.ZERO,
           Lsn.ZERO,
-          Lsn.ZERO);
+          Lsn.ZERO,
+          0);
 
   private final Scope scope = new Scope();
   private ZooKeeperSession zooKeeper;

@@ -136,8 +136,8 @@ public final class SourceObjects {
   }
 
   /**
-   * The same for a superuser, in a database whose tables take no writes yet. One statement publishes
-   * all that have a replica identity. It may be repeated.
+   * The same for a superuser, in a database whose tables take no writes yet. One statement
+   * publishes all that have a replica identity. It may be repeated.
    */
   public static void installWhileClosed(
       Session session, String name, TableSelection selection, DatabaseUri replica)
@@ -162,7 +162,8 @@ public final class SourceObjects {
   }
 
   /** Each table has a transaction of its own, so that none can deadlock with the application's. */
-  private static void publish(Session session, String name, List<Integer> wanted) throws SQLException {
+  private static void publish(Session session, String name, List<Integer> wanted)
+      throws SQLException {
     List<Integer> tables = wanted;
     session.execute("SET synchronous_commit = off");
     for (int round = 0; round < PUBLISHING_ATTEMPTS && !tables.isEmpty(); round++) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.ProblemException;
+import tidemark.core.switchover.LsnEra;
 import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
@@ -39,6 +40,10 @@ final class ServerUpkeep {
     accepted = term.config().accepted();
     server = new ServerDifferences(accepted, site, uri, session);
     session.execute("SELECT tidemark_data.turn_jit_off()");
+    if (term.setup().lsnEra() > 0) {
+      session.call(
+          "UPDATE tidemark.lsn_offset SET bytes = ?", LsnEra.offset(term.setup().lsnEra()).bits());
+    }
     // Among several heads, clients find the active one as the one that is writable.
     if (site.heads().isEmpty() || site.heads().equals(List.of(uri))) {
       session.execute(ReadOnlyDefault.SET);

@@ -8,7 +8,7 @@ BEGIN
     SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace
     WHERE nspname ~ '^tidemark_retired_'
       AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
-    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, source_roles, extra_memberships, replaced_views}'::text[])
+    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, lsn_offset, source_roles, extra_memberships, replaced_views}'::text[])
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, all_clear, database_version_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, not_quarantined, refuse_feeding, holds_here,
         incarnation, is_exempt, standing, standing_planning, require_standing, roles_of, may_read_through,

@@ -116,7 +116,7 @@ DECLARE
   pinned pg_lsn;
 BEGIN
   PERFORM tidemark.unpin();
-  earlier := tidemark.key_of_pin(tidemark.consistent_lsn() - '0/0');
+  earlier := tidemark.key_of_pin(tidemark.consistent_lsn() - '0/0' - (TABLE tidemark.lsn_offset));
   PERFORM pg_advisory_lock_shared(earlier);
   SELECT '0/0'::pg_lsn + tidemark.lsn() INTO pinned;
   PERFORM pg_advisory_lock_shared(tidemark.key_of_pin(pinned - '0/0'));

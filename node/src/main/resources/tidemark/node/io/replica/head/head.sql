@@ -213,7 +213,7 @@ BEGIN
   IF (SELECT fenced FROM tidemark.fenced) THEN
     RAISE 'this head has been replaced' USING ERRCODE = '40001', HINT = 'Try again, on the next head.';
   END IF;
-  RETURN '0/0'::pg_lsn + tidemark.lsn();
+  RETURN '0/0'::pg_lsn + tidemark.lsn() + (TABLE tidemark.lsn_offset);
 END $$;
 
 -- Makes this head a spare. Its sessions become read-only, so that clients with target_session_attrs=read-write skip it.

@@ -32,6 +32,9 @@ BEGIN
     HINT = 'Try again, in a new transaction.';
 END $$;
 
+-- One row: what consistent_lsn() adds to the source's WAL position; see LsnEra.
+CREATE TABLE tidemark.lsn_offset AS SELECT 0::int8 AS bytes;
+
 -- Not truly IMMUTABLE: the planner calls it once, and the plan keeps the result. The consistent LSN only grows,
 -- so it stays a lower bound wherever the plan runs under a later snapshot. guard() refuses any other,
 -- and an open cursor, which may yet run the plan under its own, gets no bound. The plan may be run at any cut-off.

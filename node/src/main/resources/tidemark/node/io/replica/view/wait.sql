@@ -13,6 +13,10 @@ BEGIN
   LOOP
     COMMIT;
     seen := tidemark.consistent_lsn();
+    -- A position in the source's WAL has no era (see LsnEra), and an LSN that a reader has seen may have one.
+    IF lsn OPERATOR(pg_catalog.<) '1000000/0' THEN
+      seen := pg_catalog.pg_lsn(pg_catalog.mod(seen OPERATOR(pg_catalog.-) '0/0'::pg_catalog.pg_lsn, 72057594037927936));
+    END IF;
     EXIT WHEN seen OPERATOR(pg_catalog.>=) lsn;
     IF pg_catalog.clock_timestamp() OPERATOR(pg_catalog.>=) deadline THEN
       RAISE 'the replica has not reached % in time', lsn USING ERRCODE = '57014',

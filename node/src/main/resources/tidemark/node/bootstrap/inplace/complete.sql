@@ -31,3 +31,14 @@ BEGIN
     EXECUTE format('COMMENT ON TYPE %s[] IS %L', to_regclass(name), note);
   END IF;
 END $$;
+
+-- No command renames an inherited constraint.
+CREATE OR REPLACE FUNCTION pg_temp.name_not_nulls(name text, columns name[], names name[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  target regclass := to_regclass(name);
+BEGIN
+  UPDATE pg_constraint SET conname = wanted
+  FROM unnest(columns, names) given(attname, wanted) JOIN pg_attribute USING (attname)
+  WHERE attrelid = target AND conrelid = target AND contype = 'n' AND conkey[1] = attnum
+    AND wanted NOT IN (SELECT conname FROM pg_constraint WHERE conrelid = target);
+END $$;
