@@ -1,5 +1,6 @@
 package tidemark.core.capture;
 
+import tidemark.core.routing.Router;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -310,7 +311,12 @@ public final class Capture {
     return schema.catalog();
   }
 
-  /**
+  /** The router of that catalog, for splitting rows ahead. Any thread may call it. */
+public Router router() {
+return schema.router();
+}
+
+/**
    * The resync rows to be sent with each piece's logical message. An entry is removed when its
    * message is read from the WAL.
    */

@@ -11,7 +11,7 @@ import tidemark.core.schema.Catalog;
 final class CapturedSchema {
   private final Capture.Input subject;
   private final Map<SourceMessage.Piece, ResyncPiece> offered = new HashMap<>();
-  private Router committed;
+  private volatile Router committed;
 
   CapturedSchema(Capture.Input subject) {
     this.subject = subject;
@@ -40,7 +40,11 @@ final class CapturedSchema {
     return offered;
   }
 
-  Catalog catalog() {
+  Router router() {
+return committed;
+}
+
+Catalog catalog() {
     return committed.catalog();
   }
 }

@@ -1,8 +1,7 @@
 package tidemark.core.capture;
 
-import java.util.ArrayList;
+import tidemark.core.log.SplitChanges;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.ObjIntConsumer;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
@@ -10,8 +9,8 @@ import tidemark.core.log.EncodedChanges;
 import tidemark.core.log.EncodedChanges.Span;
 
 /**
- * The changes of one transaction that have not been sent. Each is encoded as it comes, while it is
- * in the processor's cache, and then costs the garbage collector one object.
+ * Changes of one transaction that have not been sent. Each is encoded as it comes, while it is in
+ * the processor's cache, and then costs the garbage collector one object at most.
  */
 final class HeldChanges {
   private static final int FIRST_BUFFER_BYTES = 512;
@@ -22,31 +21,81 @@ final class HeldChanges {
   /** The most that a change's encoding has beside its values. */
   private static final int HEADER_BYTES = 24;
 
-  private final List<Span> spans = new ArrayList<>();
-  private ByteWriter buffer = new ByteWriter(0);
+  /** Fewer changes are sorted by insertion. */
+private static final int FEWEST_COUNTED = 32;
 
-  /** By channel, the bytes of the first {@link #counted} changes. */
-  private long[] bytesOn = {};
+  private static final Span[] NO_SPANS = {};
+  private static final long[] NO_BYTES = {};
+
+  private Span[] spans = NO_SPANS;
+  private int size;
+
+  /** Whether no span has a lower channel than the one before it. */
+  private boolean isSorted = true;
+
+  /** Null until a change has to be encoded. */
+  private ByteWriter buffer;
+
+  private long heapBytes;
+
+  /** By channel, the bytes of the first {@link #counted} spans. */
+  private long[] bytesOn = NO_BYTES;
 
   private int counted;
 
+  
+
   void add(int channel, Change change) {
     int needed = HEADER_BYTES + change.row().sizeBytes();
-    int capacity = buffer.array().length;
-    if (capacity - buffer.size() < needed) {
-      int next =
-          capacity == 0 ? FIRST_BUFFER_BYTES : 2 * Math.min(capacity, USUAL_BUFFER_BYTES / 2);
+    if (buffer == null) {
+      buffer = new ByteWriter(Math.max(needed, FIRST_BUFFER_BYTES));
+    } else if (buffer.array().length - buffer.size() < needed) {
+      int next = 2 * Math.min(buffer.array().length, USUAL_BUFFER_BYTES / 2);
       buffer = new ByteWriter(Math.max(needed, next));
     }
     int from = buffer.size();
     change.writeTo(buffer);
-    spans.add(new Span(buffer, from, buffer.size(), channel, change.savepoint()));
+    isSorted &= size == 0 || spans[size - 1].channel() <= channel;
+    reserve(1);
+    spans[size++] = new Span(buffer.array(), from, buffer.size(), channel, change.savepoint(), 1);
+    heapBytes += change.row().sizeBytes() + EncodedChanges.CHANGE_OVERHEAD_BYTES;
+  }
+
+  void addAll(SplitChanges more) {
+isSorted = size == 0;
+reserve(more.spans());
+for (int i = 0; i < more.spans(); i++) {
+spans[size++] = more.span(i);
+}
+heapBytes += more.heapBytes();
+}
+
+int size() {
+return size;
+}
+
+/** Removes what has been added since it had that {@link #size}. */
+void truncate(int earlierSize) {
+size = earlierSize;
+}
+
+  private void reserve(int more) {
+    if (spans.length - size < more) {
+      Span[] larger = new Span[Math.max(size + more, 2 * size + 4)];
+      System.arraycopy(spans, 0, larger, 0, size);
+      spans = larger;
+    }
+  }
+
+  /** What has been added, roughly. A rollback frees nothing. */
+  long heapBytes() {
+    return heapBytes;
   }
 
   /** Whether some channel has more than this. Once one has, the changes must be sent. */
   boolean hasChannelAbove(long bytes) {
-    while (counted < spans.size()) {
-      Span next = spans.get(counted++);
+    while (counted < size) {
+      Span next = spans[counted++];
       if (next.channel() >= bytesOn.length) {
         bytesOn = Arrays.copyOf(bytesOn, 2 * next.channel() + 1);
       }
@@ -59,7 +108,14 @@ final class HeldChanges {
   }
 
   void rollBack(int savepoint) {
-    if (spans.removeIf(span -> span.savepoint() >= savepoint)) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if (spans[i].savepoint() < savepoint) {
+        spans[kept++] = spans[i];
+      }
+    }
+    if (kept < size) {
+      size = kept;
       Arrays.fill(bytesOn, 0);
       counted = 0;
     }
@@ -67,21 +123,68 @@ final class HeldChanges {
 
   /** Gives each channel's changes in their order, lowest channel first. */
   void forEachChannel(ObjIntConsumer<EncodedChanges> taker) {
-    long[] order = new long[spans.size()];
-    for (int i = 0; i < order.length; i++) {
-      order[i] = (long) spans.get(i).channel() << Integer.SIZE | i;
+    sort();
+    for (int from = 0, to; from < size; from = to) {
+      to = endOfChannel(from);
+      taker.accept(new EncodedChanges(spans, from, to), spans[from].channel());
     }
-    Arrays.sort(order);
-    for (int from = 0, to = 0; from < order.length; from = to) {
-      int channel = (int) (order[from] >> Integer.SIZE);
-      while (to < order.length && order[to] >> Integer.SIZE == channel) {
-        to++;
-      }
-      Span[] own = new Span[to - from];
-      for (int i = 0; i < own.length; i++) {
-        own[i] = spans.get((int) order[from + i]);
-      }
-      taker.accept(new EncodedChanges(Arrays.asList(own)), channel);
+  }
+
+  /** Removes all changes, which must be of one savepoint. Their buffer is used again. */
+SplitChanges takeSplit() {
+sort();
+SplitChanges split = new SplitChanges(spans, size);
+size = 0;
+heapBytes = 0;
+if (buffer != null) {
+buffer.clear();
+}
+return split;
+}
+
+  private int endOfChannel(int from) {
+    int to = from + 1;
+    while (to < size && spans[to].channel() == spans[from].channel()) {
+      to++;
     }
+    return to;
+  }
+
+  /** A stable sort: by insertion for the few changes of most transactions, else by counting. */
+  private void sort() {
+    if (isSorted) {
+      return;
+    } else if (size >= FEWEST_COUNTED) {
+      sortByCounting();
+    } else {
+      for (int i = 1; i < size; i++) {
+        Span next = spans[i];
+        int at = i;
+        for (; at > 0 && spans[at - 1].channel() > next.channel(); at--) {
+          spans[at] = spans[at - 1];
+        }
+        spans[at] = next;
+      }
+    }
+    isSorted = true;
+  }
+
+  private void sortByCounting() {
+    int highest = 0;
+    for (int i = 0; i < size; i++) {
+      highest = Math.max(highest, spans[i].channel());
+    }
+    int[] next = new int[highest + 2];
+    for (int i = 0; i < size; i++) {
+      next[spans[i].channel() + 1]++;
+    }
+    for (int channel = 0; channel < highest; channel++) {
+      next[channel + 1] += next[channel];
+    }
+    Span[] sorted = new Span[spans.length];
+    for (int i = 0; i < size; i++) {
+      sorted[next[spans[i].channel()]++] = spans[i];
+    }
+    spans = sorted;
   }
 }

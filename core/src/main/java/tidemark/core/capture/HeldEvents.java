@@ -313,12 +313,11 @@ public final class HeldEvents {
 
   private long sizeOf(WalEvent event) {
     long size = EVENT_OVERHEAD_BYTES;
-    if (event instanceof WalEvent.Row row) {
-      size += row.row().sizeBytes();
-    }
-    if (event instanceof WalEvent.Update update) {
-      size += update.before().map(Tuple::sizeBytes).orElse(0);
-    } else if (event instanceof WalEvent.LogicalMessage message) {
+    if (event instanceof WalEvent.Rows rows) {
+size += rows.packed().length + rows.changes().heapBytes();
+} else if (event instanceof WalEvent.Row row) {
+size += row.sizeBytes();
+} else if (event instanceof WalEvent.LogicalMessage message) {
       size += message.content().length();
     } else if (event instanceof WalEvent.Ahead) {
       size += capacityBytes; // It keeps all of its row in memory.

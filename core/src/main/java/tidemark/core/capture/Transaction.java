@@ -19,8 +19,7 @@ import tidemark.core.schema.ObjectKind;
 
 /** An open transaction: its latest changes in memory, and any earlier ones sent ahead as chunks. */
 final class Transaction {
-  /** What the objects around a change's bytes take on the heap, roughly. */
-  private static final int CHANGE_OVERHEAD_BYTES = 160;
+  
 
   /** A transaction with more than this for one channel is sent in chunks, to fit into frames. */
   private static final long LARGEST_PART_BYTES = Frame.MAX_BODY_BYTES / 2;
@@ -43,7 +42,6 @@ final class Transaction {
   private final UncommittedSchemaChanges schemaChanges;
   private final DroppedRows dropped = new DroppedRows();
   private final List<NamedCutoff> cutoffs = new ArrayList<>();
-  private long heldBytes;
 
   private Optional<ChangedNames> changedNames = Optional.empty();
   private Runnable lastStep = () -> {};
@@ -58,12 +56,15 @@ final class Transaction {
 
   void add(int channel, Change change) {
     held.add(channel, change);
-    heldBytes += change.row().sizeBytes() + CHANGE_OVERHEAD_BYTES;
-  }
+    }
+
+HeldChanges held() {
+return held;
+}
 
   /** Whether it holds more for one channel than a part should have. */
   boolean overfillsAPart() {
-    return heldBytes > LARGEST_PART_BYTES && held.hasChannelAbove(LARGEST_PART_BYTES);
+    return heldBytes() > LARGEST_PART_BYTES && held.hasChannelAbove(LARGEST_PART_BYTES);
   }
 
   /** Records something that cannot be replicated. It matters only if the transaction commits. */
@@ -130,7 +131,7 @@ final class Transaction {
   }
 
   long heldBytes() {
-    return heldBytes;
+    return held.heapBytes();
   }
 
   /** Frees memory by sending the held changes ahead (rule 9 in ARCHITECTURE.md). */
@@ -180,6 +181,6 @@ final class Transaction {
   private void takeByChannel(ObjIntConsumer<EncodedChanges> taker) {
     held.forEachChannel(taker);
     held = new HeldChanges();
-    heldBytes = 0;
+    
   }
 }

@@ -19,7 +19,10 @@ public final class UnnotedCommits {
   /** The digests in frames that the note has yet to pass. */
   private final Deque<CommitDigest> issued = new ArrayDeque<>();
 
-  private Lsn lastNoted;
+  /** The last event, if it is of this kind; otherwise null. A backlog's rows need no hash. */
+private WalEvent.Rows unhashed;
+
+private Lsn lastNoted;
   private volatile Lsn note = Lsn.ZERO;
 
   /** Frames go on carrying an earlier attempt's digest until the note has passed it. */
@@ -32,13 +35,26 @@ public final class UnnotedCommits {
 
   /** Takes events as the stream gives them. For one thread. */
   public void observe(WalEvent event) {
-    long hash = note.equals(Lsn.MAX) ? 0 : hasher.observe(event);
-    if (hash != 0) {
+    if (note.covers(Lsn.MAX)) {
+return;
+}
+WalEvent.Rows last = unhashed;
+unhashed = event instanceof WalEvent.Rows rows ? rows : null;
+boolean isNoted = last != null && isNotedCommitOf(last, event);
+if (last != null && !isNoted) {
+hasher.observe(last);
+}
+long hash = unhashed == null ? hasher.observe(event) : 0;
+    if (hash != 0 || isNoted) {
       add(new Hashed(((WalEvent.Commit) event).commit().lsn(), hash));
     }
   }
 
-  private synchronized void add(Hashed next) {
+  private boolean isNotedCommitOf(WalEvent.Rows rows, WalEvent next) {
+return next instanceof WalEvent.Commit commit && commit.xid() == rows.context().xid() && note.covers(commit.commit().lsn());
+}
+
+private synchronized void add(Hashed next) {
     if (!note.max(lastNoted).covers(next.commit())) {
       unnoted.add(next);
     } else {

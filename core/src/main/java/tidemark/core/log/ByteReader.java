@@ -154,7 +154,7 @@ public final class ByteReader {
     return bytes;
   }
 
-  int position() {
+  public int position() {
     return position;
   }
 

@@ -31,7 +31,11 @@ public final class ByteWriter {
   }
 
   public ByteWriter int16(int value) {
-    return int8(value >>> 8).int8(value);
+    reserve(2);
+bytes[size] = (byte) (value >>> 8);
+bytes[size + 1] = (byte) value;
+size += 2;
+return this;
   }
 
   public ByteWriter int32(int value) {
@@ -50,20 +54,27 @@ public final class ByteWriter {
   }
 
   public ByteWriter int64(long value) {
-    return int32((int) (value >>> 32)).int32((int) value);
+    reserve(8);
+size += 8;
+return int32At(size - 8, (int) (value >>> 32)).int32At(size - 4, (int) value);
   }
 
   /** Seven bits to a byte, lowest first: for numbers that are usually small. */
   public ByteWriter varint(long value) {
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      int8((int) rest | 0x80);
-      rest >>>= 7;
-    }
-    return int8((int) rest);
+    reserve(varintBytes(value));
+long rest = value;
+for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+bytes[size++] = (byte) (rest | 0x80);
+}
+bytes[size++] = (byte) rest;
+return this;
   }
 
-  public ByteWriter bytes(byte[] source, int offset, int length) {
+  public static int varintBytes(long value) {
+return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
+}
+
+public ByteWriter bytes(byte[] source, int offset, int length) {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
@@ -111,9 +122,10 @@ public final class ByteWriter {
     return this;
   }
 
-  /** All that was written, followed by its checksum. */
+  /** All that was written, followed by its checksum. Nothing may be written afterwards. */
   public byte[] withChecksum() {
-    return int32(checksum(bytes, size)).toArray();
+    int32(checksum(bytes, size));
+return size == bytes.length ? bytes : toArray();
   }
 
   static int checksum(byte[] bytes, int length) {

@@ -14,11 +14,11 @@ public record SourceEvent(WalEvent event, Lsn at) {
 
   /** The size of its rows, or of its text. */
   public long sizeBytes() {
-    if (event instanceof WalEvent.Update update && update.before().isPresent()) {
-      return (long) update.before().get().sizeBytes() + update.row().sizeBytes();
-    } else if (event instanceof WalEvent.Row change) {
-      return change.row().sizeBytes();
-    }
+    if (event instanceof WalEvent.Rows rows) {
+return rows.packed().length;
+} else if (event instanceof WalEvent.Row row) {
+return row.sizeBytes();
+}
     return event instanceof WalEvent.LogicalMessage message ? message.content().length() : 0;
   }
 }

@@ -1,5 +1,7 @@
 package tidemark.core.source;
 
+import tidemark.core.log.SplitChanges;
+import tidemark.core.routing.Router;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
@@ -25,7 +27,26 @@ public sealed interface WalEvent {
     int table();
 
     Tuple row();
-  }
+
+/** The size of its values. */
+default long sizeBytes() {
+return row().sizeBytes();
+}
+}
+
+/**
+   * Stands for consecutive rows, which another thread has split already. If they turn out to need
+   * another router, capture splits them again.
+   *
+   * @param packed see {@link PackedRows}
+   * @param changes what {@code router} makes of them
+   */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Rows(Context context, byte[] packed, Router router, SplitChanges changes) implements Content {
+public List<Row> unpack() {
+return PackedRows.unpack(context, packed);
+}
+}
 
   record Insert(Context context, int table, Tuple row) implements Row {}
 
@@ -34,10 +55,14 @@ public sealed interface WalEvent {
    *
    * @param before at least the old key; sent when the key changed, and sometimes when it did not
    */
-  record Update(Context context, int table, Lsn at, Optional<Tuple> before, Tuple row)
-      implements Row {}
+  record Update(Context context, int table, Lsn at, Optional<Tuple> before, Tuple row) implements Row {
+@Override
+public long sizeBytes() {
+return (long) row.sizeBytes() + (before.isPresent() ? before.get().sizeBytes() : 0);
+}
+}
 
-  record Delete(Context context, int table, Tuple row) implements Row {}
+record Delete(Context context, int table, Tuple row) implements Row {}
 
   /**
    * Part of a large value of a change that follows.

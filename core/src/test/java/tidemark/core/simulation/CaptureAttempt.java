@@ -1,5 +1,7 @@
 package tidemark.core.simulation;
 
+import tidemark.core.routing.Router;
+import tidemark.core.capture.RowRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,6 +50,7 @@ final class CaptureAttempt extends Node {
   private TimedLsn holdLifted = TimedLsn.ZERO;
   private CommitDigest unnoted = CommitDigest.NONE;
   private Lsn floor;
+private Router routerAtTick;
   private boolean ticking;
   private final boolean pushes = world.percent(70);
 
@@ -189,14 +192,15 @@ final class CaptureAttempt extends Node {
   }
 
   private void tick() {
-    ticking = false;
+ticking = false;
+routerAtTick = capture.router();
     for (int left = world.oneOf(1, 8, 40); left > 0 && mayRead(); left--) {
       Optional<byte[]> message = walsender.poll();
       if (message.isEmpty()) {
         break;
       }
       meter.checkMayRead(capture.read());
-      decoder.decode(message.get()).ifPresent(this::accept);
+      decoder.decode(message.get()).map(this::splitAhead).ifPresent(this::accept);
     }
     meter.step(() -> capture.flush(false));
     cluster.recoveredGate().announced(capture.lowestWatermark());
@@ -275,7 +279,13 @@ final class CaptureAttempt extends Node {
     return IntStream.range(0, channels).mapToLong(each -> queues.of(each).begin().bytes()).sum();
   }
 
-  private void accept(WalEvent event) {
+  /** Every other attempt does as the physical decoder's threads do, by a router that may be old. */
+private WalEvent splitAhead(WalEvent event) {
+RowRun run = new RowRun();
+return attempt % 2 == 0 && event instanceof WalEvent.Row row && run.add(row, routerAtTick) ? run.finish() : event;
+}
+
+private void accept(WalEvent event) {
     world.reachIf(
         event instanceof WalEvent.Commit commit && capture.read().covers(commit.commit()),
         Rare.SOURCE_REPEATED_A_COMMIT);

@@ -19,7 +19,10 @@ public final class MonotonicCommitClock {
   /** For each open transaction with a change, the oldest savepoint that has one. */
   private final Map<Integer, Integer> changed = new HashMap<>();
 
-  private WalEvent.Context lastChange = new WalEvent.Context(0, -1);
+  
+/** Of the last change, unless that is in {@link #changed}. Most commits follow theirs at once. */
+private WalEvent.Context lastChange;
+
   private TimedLsn counted;
   private Lsn after;
   private volatile Optional<WalFingerprint.KnownCommit> latest = Optional.empty();
@@ -41,21 +44,34 @@ public final class MonotonicCommitClock {
           content instanceof WalEvent.LogicalMessage logicalMessage
               ? logicalMessage.origin()
               : content.context();
-      if (!context.equals(lastChange) && !(content instanceof WalEvent.Relation)) {
-        lastChange = context;
-        changed.merge(context.xid(), context.savepoint(), Math::min);
-      }
-    } else if (event instanceof WalEvent.Abort abort) {
-      lastChange = new WalEvent.Context(0, -1);
-      changed.computeIfPresent(
-          abort.context().xid(),
-          (xid, oldest) -> oldest < abort.context().savepoint() ? oldest : null);
-    } else if (event instanceof WalEvent.Commit commit) {
-      lastChange = new WalEvent.Context(0, -1);
-      return count(commit, changed.remove(commit.xid()) != null);
-    }
-    return event;
-  }
+      if (!(content instanceof WalEvent.Relation) && !isLast(context)) {
+keepLastChange();
+lastChange = context;
+}
+} else if (event instanceof WalEvent.Abort abort) {
+keepLastChange();
+changed.computeIfPresent(abort.context().xid(), (xid, oldest) -> oldest < abort.context().savepoint() ? oldest : null);
+} else if (event instanceof WalEvent.Commit commit) {
+boolean followsItsChange = lastChange != null && lastChange.xid() == commit.xid();
+if (followsItsChange) {
+lastChange = null;
+}
+boolean hadChange = !changed.isEmpty() && changed.remove(commit.xid()) != null;
+return count(commit, followsItsChange || hadChange);
+}
+return event;
+}
+
+private boolean isLast(WalEvent.Context context) {
+return lastChange != null && lastChange.xid() == context.xid() && lastChange.savepoint() == context.savepoint();
+}
+
+private void keepLastChange() {
+if (lastChange != null) {
+changed.merge(lastChange.xid(), lastChange.savepoint(), Math::min);
+lastChange = null;
+}
+}
 
   private WalEvent count(WalEvent.Commit event, boolean counts) {
     TimedLsn commit = event.commit();
@@ -84,7 +100,7 @@ public final class MonotonicCommitClock {
 
   /** Whether a new stream would have to send no change a second time. */
   public boolean isBetweenTransactions() {
-    return changed.isEmpty();
+    return lastChange == null && changed.isEmpty();
   }
 
   public Optional<WalFingerprint.KnownCommit> latest() {

@@ -1,5 +1,7 @@
 package tidemark.node.io.source;
 
+import java.util.function.Supplier;
+import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -247,7 +249,10 @@ public interface Source {
       return Lsn.MAX;
     }
 
-    /** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */
+    /** From now on it may give {@link tidemark.core.source.WalEvent.Rows}, by the latest router. */
+default void splitAhead(Supplier<Router> router) {}
+
+/** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */
     default void requestKeepalive() throws IOException, SQLException {}
   }
 

@@ -1,5 +1,7 @@
 package tidemark.node.io.source;
 
+import java.util.function.Supplier;
+import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -156,7 +158,11 @@ final class WalRereader implements Source.Stream {
   }
 
   @Override
-  public void release(Lsn lsn) throws IOException, SQLException {
+public void splitAhead(Supplier<Router> router) {
+stream.splitAhead(router);
+}
+
+@Override public void release(Lsn lsn) throws IOException, SQLException {
     stream.release(lsn);
   }
 }

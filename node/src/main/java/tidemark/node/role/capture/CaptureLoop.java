@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import tidemark.core.routing.Router;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,7 +117,7 @@ final class CaptureLoop {
    */
   boolean accept(WalEvent event) {
     // Rows matter only with a later event, so they wait for that, and the lock is taken once.
-    if (event instanceof WalEvent.Row) {
+    if (event instanceof WalEvent.Rows || event instanceof WalEvent.Row) {
       gatheredBytes += ROW_OVERHEAD_BYTES + new SourceEvent(event, Lsn.ZERO).sizeBytes();
       if (gatheredBytes < GATHERED_BYTES) {
         gatheredRows.add(event);
@@ -186,7 +187,11 @@ final class CaptureLoop {
     acknowledgements.signal().raise();
   }
 
-  UnnotedCommits unnoted() {
+  Router router() {
+return capture.router();
+}
+
+UnnotedCommits unnoted() {
     return capture.unnoted();
   }
 

@@ -1,5 +1,6 @@
 package tidemark.node.role.capture;
 
+import tidemark.core.source.SourceEncoding;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -121,7 +122,10 @@ final class SourceReader {
       transcoder =
           new RowTranscoder(wal.encoding(), at -> RowLimits.largestRowBytes(rowLimits.heapAt(at)));
       Source.Stream stream = wal.from(captureLoop.read());
-      captureLoop.unnoted().noted(wal.notedCommits());
+      if (wal.encoding() instanceof SourceEncoding.Utf8) {
+stream.splitAhead(captureLoop::router); // Other rows have to be converted first.
+}
+captureLoop.unnoted().noted(wal.notedCommits());
       return stream;
     } catch (ConfigException e) {
       throw e.asRetryable();

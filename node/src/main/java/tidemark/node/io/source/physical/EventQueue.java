@@ -1,5 +1,9 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.core.capture.RowRun;
+import java.util.function.Supplier;
+import tidemark.core.routing.Router;
+import java.util.Optional;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,7 +20,7 @@ import tidemark.node.base.task.Scope;
 
 /**
  * Passes events from the decoder's thread to capture's, in order and in bounded memory. While few
- * are waiting, capture's thread prints their rows itself. When they pile up, other threads do.
+ * are waiting, capture's thread prints and splits their rows itself. When they pile up, other threads do.
  */
 final class EventQueue {
   private static final int BATCH_BYTES = 128 << 10;
@@ -29,13 +33,14 @@ final class EventQueue {
 
   private static final int PRINTERS = 2;
   private static final int LARGEST_ROW_PRINTED_AHEAD_BYTES = 1 << 20;
-  private static final EventBatch NO_EVENTS = new EventBatch(List.of(), 0);
+  
 
   private final Queue<EventBatch> batches = new ArrayDeque<>();
   private final BlockingQueue<EventBatch> unprinted =
       new ArrayBlockingQueue<>(CAPACITY_BYTES / PILE_BYTES);
   private long queuedBytes;
   private boolean ended;
+private volatile Optional<Supplier<Router>> router = Optional.empty();
 
   // For the producer alone.
   private final List<PendingEvent> filling = new ArrayList<>();
@@ -47,8 +52,8 @@ final class EventQueue {
    */
   final class Taker {
     private final RowPrinter printer;
-    private EventBatch draining = NO_EVENTS;
-    private int taken;
+private final RowRun run = new RowRun();
+    private EventBatch draining = new EventBatch(List.of(), 0);
 
     Taker(int largestRowBytes) {
       printer = new RowPrinter(new Lz4Blocks(), largestRowBytes);
@@ -60,28 +65,32 @@ final class EventQueue {
      * @throws tidemark.core.wal.tuple.UndecodableWalException at a row that cannot be printed
      */
     SourceEvent take(Duration timeout) throws InterruptedIOException {
-      if (taken == draining.size()) {
-        draining = nextBatch(timeout);
-        draining.claim();
-        taken = 0;
-      }
-      return taken < draining.size() ? draining.take(taken++, printer) : null;
+      if (draining.isTaken()) {
+draining = nextBatch(timeout).orElse(draining);
+draining.prepare(printer, run, router.map(Supplier::get));
+}
+return draining.take(printer);
     }
 
     boolean isExhausted() {
-      return taken == draining.size() && hasEnded();
+      return draining.isTaken() && hasEnded();
     }
   }
 
-  /** Starts the threads that print ahead. */
+  /** See {@link tidemark.node.io.source.Source.Stream#splitAhead}. */
+void splitAhead(Supplier<Router> latest) {
+router = Optional.of(latest);
+}
+
+/** Starts the threads that print ahead. */
   void startPrinters(Scope scope) {
     for (int i = 0; i < PRINTERS; i++) {
       scope.spawn(
           "row printer-" + i,
           () -> {
             RowPrinter printer = new RowPrinter(new Lz4Blocks(), LARGEST_ROW_PRINTED_AHEAD_BYTES);
-            while (true) {
-              unprinted.take().printAhead(printer);
+            RowRun run = new RowRun();
+while (true) { unprinted.take().prepare(printer, run, router.map(Supplier::get));
             }
           });
     }
@@ -131,7 +140,7 @@ final class EventQueue {
   }
 
   @SuppressWarnings("WaitNotInLoop") // Returning early does no harm.
-  private synchronized EventBatch nextBatch(Duration timeout) throws InterruptedIOException {
+  private synchronized Optional<EventBatch> nextBatch(Duration timeout) throws InterruptedIOException {
     try {
       if (batches.isEmpty() && !ended) {
         TimeUnit.NANOSECONDS.timedWait(this, timeout.toNanos());
@@ -142,10 +151,10 @@ final class EventQueue {
     }
     EventBatch batch = batches.poll();
     if (batch == null) {
-      return NO_EVENTS;
+      return Optional.empty();
     }
     queuedBytes -= batch.bytes();
     notifyAll();
-    return batch;
+    return Optional.of(batch);
   }
 }

@@ -1,5 +1,7 @@
 package tidemark.node.io.source.physical;
 
+import java.util.function.Supplier;
+import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -425,7 +427,11 @@ final class PhysicalReader {
     return secondReading.orElseThrow();
   }
 
-  void tookOver() {
+  void splitAhead(Supplier<Router> router) {
+queue.splitAhead(router);
+}
+
+void tookOver() {
     atWork = true;
   }
 

@@ -1,5 +1,7 @@
 package tidemark.node.io.source.physical;
 
+import java.util.function.Supplier;
+import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -55,6 +57,7 @@ final class SwitchingStream implements Source.Stream {
   private Optional<SlotAdvancer> advancer = Optional.empty();
 
   private Lsn released = Lsn.ZERO;
+private Optional<Supplier<Router>> router = Optional.empty();
 
   /** How far a walsender has delivered. */
   private volatile Lsn logicalUpTo;
@@ -142,6 +145,7 @@ final class SwitchingStream implements Source.Stream {
 
   private void switchToPhysical(PhysicalReader physical) {
     physical.tookOver();
+router.ifPresent(physical::splitAhead);
     secondReading = Optional.of(physical.secondReading());
     rollbacks.addAll(splice.cut());
     walsenderScope.renew();
@@ -194,7 +198,12 @@ final class SwitchingStream implements Source.Stream {
   }
 
   @Override
-  public void release(Lsn lsn) throws IOException, SQLException {
+public void splitAhead(Supplier<Router> latest) {
+router = Optional.of(latest);
+reader.ifPresent(physical -> physical.splitAhead(latest));
+}
+
+@Override public void release(Lsn lsn) throws IOException, SQLException {
     released = released.max(lsn);
     if (advancer.isPresent()) {
       advancer.get().release(released.min(confirmed()));
