@@ -1,5 +1,6 @@
 package tidemark.core.wal.tuple;
 
+import java.util.Arrays;
 import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
 
 import java.util.List;
@@ -52,10 +53,8 @@ public final class RowPrinter {
         throw new UndecodableWalException(Reason.UNSUPPORTED_TABLE, table.obstacle().get());
       }
       decompressor.startRow();
-      int columns = printColumns(table.columns(), tuple, toast, mayBeUnchanged);
-      ByteWriter out = new ByteWriter(Short.BYTES + text.size()).int16(columns);
-      text.appendTo(out);
-      return Tuple.read(new ByteReader("a row", out.array()));
+      int[] starts = printColumns(table.columns(), tuple, toast, mayBeUnchanged);
+return Tuple.over(text.toArray(), starts);
     } catch (UndecodableWalException undecodable) {
       throw new UndecodableWalException(
           undecodable.reason(), "in table " + table.qualifiedName() + ", " + undecodable.detail());
@@ -64,11 +63,12 @@ public final class RowPrinter {
     }
   }
 
-  /** Returns the number of columns printed. */
-  private int printColumns(
+  /** Returns where each printed column starts, and then where the last one ends. */
+private int[] printColumns(
       List<ColumnLayout> columns, HeapTuple tuple, ToastValues toast, boolean mayBeUnchanged) {
     tuple.requireAtMost(columns.size());
-    int printed = 0;
+    int[] starts = new int[columns.size() + 1];
+int printed = 0;
     for (int i = 0; i < columns.size(); i++) {
       ColumnLayout column = columns.get(i);
       if (!column.published()) {
@@ -77,7 +77,7 @@ public final class RowPrinter {
         }
         continue;
       }
-      printed++;
+      starts[printed++] = text.size();
       if (tuple.stores(i)) {
         printStored(column.type(), tuple.data(), toast, mayBeUnchanged);
       } else if (tuple.predates(i) && column.missingValue().isPresent()) {
@@ -89,7 +89,8 @@ public final class RowPrinter {
       }
     }
     tuple.data().expectEnd();
-    return printed;
+    starts[printed] = text.size();
+return printed == columns.size() ? starts : Arrays.copyOf(starts, printed + 1);
   }
 
   private void printStored(
