@@ -1,6 +1,5 @@
 package tidemark.core.capture;
 
-import tidemark.core.routing.Router;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.Router;
 import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.WalEvent;
@@ -312,11 +312,11 @@ public final class Capture {
   }
 
   /** The router of that catalog, for splitting rows ahead. Any thread may call it. */
-public Router router() {
-return schema.router();
-}
+  public Router router() {
+    return schema.router();
+  }
 
-/**
+  /**
    * The resync rows to be sent with each piece's logical message. An entry is removed when its
    * message is read from the WAL.
    */

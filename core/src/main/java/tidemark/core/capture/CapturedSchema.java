@@ -41,10 +41,10 @@ final class CapturedSchema {
   }
 
   Router router() {
-return committed;
-}
+    return committed;
+  }
 
-Catalog catalog() {
+  Catalog catalog() {
     return committed.catalog();
   }
 }

@@ -1,12 +1,8 @@
 package tidemark.core.capture;
 
 import java.util.Optional;
-import tidemark.core.log.Change;
-import tidemark.core.log.Tuple;
-import tidemark.core.routing.MisfitKeyException;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.ClosureReason;
-import tidemark.core.schema.RowKey;
 import tidemark.core.schema.Table;
 import tidemark.core.source.WalEvent;
 
@@ -25,14 +21,15 @@ final class ChangeSplitter {
 
   void split(WalEvent.Content event, Transaction into) {
     if (event instanceof WalEvent.Rows rows) {
-splitRows(rows, into);
-} else if (event instanceof WalEvent.Row row) { splitRow(row, row, into);
+      splitRows(rows, into);
+    } else if (event instanceof WalEvent.Row row) {
+      splitRow(row, row, into);
     } else if (event instanceof WalEvent.Ahead ahead) {
       long before = into.heldBytes();
-splitRow(ahead.of(), ahead, into);
-if (into.heldBytes() > before) {
-into.spill();
-}
+      splitRow(ahead.of(), ahead, into);
+      if (into.heldBytes() > before) {
+        into.spill();
+      }
     } else if (event instanceof WalEvent.Undecodable undecodable) {
       drop(undecodable.table(), event, undecodable.cause(), into);
     } else if (event instanceof WalEvent.Obstacle obstacle) {
@@ -52,26 +49,27 @@ into.spill();
   }
 
   @SuppressWarnings("ReferenceEquality")
-private void splitRows(WalEvent.Rows rows, Transaction into) {
-if (rows.router() == schema.routerOf(into) && into.dropped().isEmpty()) {
-into.held().addAll(rows.changes());
-} else {
-rows.unpack().forEach(row -> splitRow(row, row, into));
-}
-}
+  private void splitRows(WalEvent.Rows rows, Transaction into) {
+    if (rows.router() == schema.routerOf(into) && into.dropped().isEmpty()) {
+      into.held().addAll(rows.changes());
+    } else {
+      rows.unpack().forEach(row -> splitRow(row, row, into));
+    }
+  }
 
-/**
+  /**
    * Rows of a closed table are also passed on if they match the catalog. It is not yet known
    * whether the table will be closed at their commit; if it is, the workers drop them.
    */
-private void splitRow(WalEvent.Row row, WalEvent.Content event, Transaction into) {
-if (!into.dropped().contains(row.table())) {
-Optional<ClosureReason.Cause> cause = RowSplitter.split(row, event, schema.routerOf(into), into.held());
-if (cause.isPresent()) {
-drop(row.table(), row, cause.get(), into);
-}
-}
-}
+  private void splitRow(WalEvent.Row row, WalEvent.Content event, Transaction into) {
+    if (!into.dropped().contains(row.table())) {
+      Optional<ClosureReason.Cause> cause =
+          RowSplitter.split(row, event, schema.routerOf(into), into.held());
+      if (cause.isPresent()) {
+        drop(row.table(), row, cause.get(), into);
+      }
+    }
+  }
 
   /** The table's name is not compared: its schema can be renamed under an open transaction. */
   private static boolean fits(WalEvent.Relation relation, Router router) {
@@ -82,7 +80,8 @@ drop(row.table(), row, cause.get(), into);
   }
 
   private static WalEvent.Attribute attribute(Table.Column column) {
-    return new WalEvent.Attribute(column.name(), column.typeOid(), column.typeModifier()); }
+    return new WalEvent.Attribute(column.name(), column.typeOid(), column.typeModifier());
+  }
 
   /**
    * A table that awaits a resync need not be closed again: the resync will wait for this
@@ -94,6 +93,4 @@ drop(row.table(), row, cause.get(), into);
       into.dropped().add(table, event.context().savepoint(), cause);
     }
   }
-
-  
 }

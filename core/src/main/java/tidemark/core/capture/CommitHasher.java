@@ -67,13 +67,13 @@ final class CommitHasher {
    * time.
    */
   long observe(WalEvent event) {
-if (event instanceof WalEvent.Rows rows) {
-long sum = 0;
-for (WalEvent.Row row : rows.unpack()) {
-sum += hash(row);
-}
-add(rows.context(), sum);
-} else if (event instanceof WalEvent.Row row) {
+    if (event instanceof WalEvent.Rows rows) {
+      long sum = 0;
+      for (WalEvent.Row row : rows.unpack()) {
+        sum += hash(row);
+      }
+      add(rows.context(), sum);
+    } else if (event instanceof WalEvent.Row row) {
       add(row.context(), hash(row));
     } else if (event instanceof WalEvent.Commit commit) {
       Sums sums = open.remove(commit.xid());

@@ -1,12 +1,12 @@
 package tidemark.core.capture;
 
-import tidemark.core.log.SplitChanges;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
 import tidemark.core.log.EncodedChanges;
 import tidemark.core.log.EncodedChanges.Span;
+import tidemark.core.log.SplitChanges;
 
 /**
  * Changes of one transaction that have not been sent. Each is encoded as it comes, while it is in
@@ -22,7 +22,7 @@ final class HeldChanges {
   private static final int HEADER_BYTES = 24;
 
   /** Fewer changes are sorted by insertion. */
-private static final int FEWEST_COUNTED = 32;
+  private static final int FEWEST_COUNTED = 32;
 
   private static final Span[] NO_SPANS = {};
   private static final long[] NO_BYTES = {};
@@ -43,8 +43,6 @@ private static final int FEWEST_COUNTED = 32;
 
   private int counted;
 
-  
-
   void add(int channel, Change change) {
     int needed = HEADER_BYTES + change.row().sizeBytes();
     if (buffer == null) {
@@ -62,22 +60,22 @@ private static final int FEWEST_COUNTED = 32;
   }
 
   void addAll(SplitChanges more) {
-isSorted = size == 0;
-reserve(more.spans());
-for (int i = 0; i < more.spans(); i++) {
-spans[size++] = more.span(i);
-}
-heapBytes += more.heapBytes();
-}
+    isSorted = size == 0;
+    reserve(more.spans());
+    for (int i = 0; i < more.spans(); i++) {
+      spans[size++] = more.span(i);
+    }
+    heapBytes += more.heapBytes();
+  }
 
-int size() {
-return size;
-}
+  int size() {
+    return size;
+  }
 
-/** Removes what has been added since it had that {@link #size}. */
-void truncate(int earlierSize) {
-size = earlierSize;
-}
+  /** Removes what has been added since it had that {@link #size}. */
+  void truncate(int earlierSize) {
+    size = earlierSize;
+  }
 
   private void reserve(int more) {
     if (spans.length - size < more) {
@@ -131,16 +129,16 @@ size = earlierSize;
   }
 
   /** Removes all changes, which must be of one savepoint. Their buffer is used again. */
-SplitChanges takeSplit() {
-sort();
-SplitChanges split = new SplitChanges(spans, size);
-size = 0;
-heapBytes = 0;
-if (buffer != null) {
-buffer.clear();
-}
-return split;
-}
+  SplitChanges takeSplit() {
+    sort();
+    SplitChanges split = new SplitChanges(spans, size);
+    size = 0;
+    heapBytes = 0;
+    if (buffer != null) {
+      buffer.clear();
+    }
+    return split;
+  }
 
   private int endOfChannel(int from) {
     int to = from + 1;

@@ -13,7 +13,6 @@ import tidemark.core.ddl.SourceMessage;
 import tidemark.core.ddl.UnreportedDdl;
 import tidemark.core.ddl.UnreportedDdl.Report;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Tuple;
 import tidemark.core.source.WalEvent;
 
 /**
@@ -314,10 +313,10 @@ public final class HeldEvents {
   private long sizeOf(WalEvent event) {
     long size = EVENT_OVERHEAD_BYTES;
     if (event instanceof WalEvent.Rows rows) {
-size += rows.packed().length + rows.changes().heapBytes();
-} else if (event instanceof WalEvent.Row row) {
-size += row.sizeBytes();
-} else if (event instanceof WalEvent.LogicalMessage message) {
+      size += rows.packed().length + rows.changes().heapBytes();
+    } else if (event instanceof WalEvent.Row row) {
+      size += row.sizeBytes();
+    } else if (event instanceof WalEvent.LogicalMessage message) {
       size += message.content().length();
     } else if (event instanceof WalEvent.Ahead) {
       size += capacityBytes; // It keeps all of its row in memory.

@@ -1,6 +1,7 @@
 package tidemark.core.capture;
 
 import java.time.Duration;
+import tidemark.core.log.Lsn;
 
 /**
  * When to begin the next look at the source, for the events that are {@linkplain HeldEvents held}.
@@ -22,11 +23,22 @@ public final class LookSchedule {
   private static final int SMOOTHING = 16;
 
   private long endedNanos;
+  private Lsn lastCommit = Lsn.ZERO;
+  private long lastCommitNanos;
   private long usualNanos;
   private long pauseNanos;
 
   public LookSchedule(long nowNanos) {
     endedNanos = nowNanos - LONGEST_PAUSE_NANOS;
+    lastCommitNanos = endedNanos;
+  }
+
+  /** The commits up to this one have gone on. While they do, no keepalive is worth a look. */
+  public void passed(Lsn commit, long nowNanos) {
+    if (!lastCommit.covers(commit)) {
+      lastCommit = commit;
+      lastCommitNanos = nowNanos;
+    }
   }
 
   /**
@@ -49,7 +61,8 @@ public final class LookSchedule {
   public long nanosUntilLook(HeldEvents.Need need, long nextFlushNanos, long nowNanos) {
     long sinceLast = nowNanos - endedNanos;
     return need == HeldEvents.Need.SETTLING
-        ? Math.max(pauseNanos, SETTLING_PAUSE_NANOS) - sinceLast
+        ? Math.max(pauseNanos, SETTLING_PAUSE_NANOS)
+            - Math.min(sinceLast, nowNanos - lastCommitNanos)
         : Math.max(
             pauseNanos - sinceLast,
             Math.min(nextFlushNanos - usualNanos - nowNanos, LONGEST_PAUSE_NANOS - sinceLast));

@@ -26,8 +26,8 @@ public final class RowRun {
   }
 
   /**
-   * Returns false, and stays as it was, if the row cannot join the others. If there are none, that is
-   * because the row is large, or would have to be dropped.
+   * Returns false, and stays as it was, if the row cannot join the others. If there are none, that
+   * is because the row is large, or would have to be dropped.
    */
   @SuppressWarnings("ReferenceEquality") // Consecutive rows of one context share the object.
   public boolean add(WalEvent.Row row, Router latest) {

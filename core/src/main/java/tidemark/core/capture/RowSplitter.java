@@ -1,6 +1,5 @@
 package tidemark.core.capture;
 
-import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.Change;
 import tidemark.core.log.Tuple;
@@ -12,8 +11,8 @@ import tidemark.core.schema.Table;
 import tidemark.core.source.WalEvent;
 
 /**
- * Turns a row into changes on channels. That depends on nothing but its table's route, so any thread
- * may do it ahead of capture.
+ * Turns a row into changes on channels. That depends on nothing but its table's route, so any
+ * thread may do it ahead of capture.
  */
 final class RowSplitter {
   private static final Optional<ClosureReason.Cause> FITS = Optional.empty();
@@ -21,8 +20,6 @@ final class RowSplitter {
       Optional.of(ClosureReason.Cause.UNSEEN_DDL);
 
   private RowSplitter() {}
-
-  
 
   /**
    * Returns why the row has to be dropped, if it has.

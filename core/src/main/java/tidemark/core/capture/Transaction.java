@@ -19,7 +19,6 @@ import tidemark.core.schema.ObjectKind;
 
 /** An open transaction: its latest changes in memory, and any earlier ones sent ahead as chunks. */
 final class Transaction {
-  
 
   /** A transaction with more than this for one channel is sent in chunks, to fit into frames. */
   private static final long LARGEST_PART_BYTES = Frame.MAX_BODY_BYTES / 2;
@@ -56,11 +55,11 @@ final class Transaction {
 
   void add(int channel, Change change) {
     held.add(channel, change);
-    }
+  }
 
-HeldChanges held() {
-return held;
-}
+  HeldChanges held() {
+    return held;
+  }
 
   /** Whether it holds more for one channel than a part should have. */
   boolean overfillsAPart() {
@@ -181,6 +180,5 @@ return held;
   private void takeByChannel(ObjIntConsumer<EncodedChanges> taker) {
     held.forEachChannel(taker);
     held = new HeldChanges();
-    
   }
 }

@@ -20,9 +20,9 @@ public final class UnnotedCommits {
   private final Deque<CommitDigest> issued = new ArrayDeque<>();
 
   /** The last event, if it is of this kind; otherwise null. A backlog's rows need no hash. */
-private WalEvent.Rows unhashed;
+  private WalEvent.Rows unhashed;
 
-private Lsn lastNoted;
+  private Lsn lastNoted;
   private volatile Lsn note = Lsn.ZERO;
 
   /** Frames go on carrying an earlier attempt's digest until the note has passed it. */
@@ -36,25 +36,27 @@ private Lsn lastNoted;
   /** Takes events as the stream gives them. For one thread. */
   public void observe(WalEvent event) {
     if (note.covers(Lsn.MAX)) {
-return;
-}
-WalEvent.Rows last = unhashed;
-unhashed = event instanceof WalEvent.Rows rows ? rows : null;
-boolean isNoted = last != null && isNotedCommitOf(last, event);
-if (last != null && !isNoted) {
-hasher.observe(last);
-}
-long hash = unhashed == null ? hasher.observe(event) : 0;
+      return;
+    }
+    WalEvent.Rows last = unhashed;
+    unhashed = event instanceof WalEvent.Rows rows ? rows : null;
+    boolean isNoted = last != null && isNotedCommitOf(last, event);
+    if (last != null && !isNoted) {
+      hasher.observe(last);
+    }
+    long hash = unhashed == null ? hasher.observe(event) : 0;
     if (hash != 0 || isNoted) {
       add(new Hashed(((WalEvent.Commit) event).commit().lsn(), hash));
     }
   }
 
   private boolean isNotedCommitOf(WalEvent.Rows rows, WalEvent next) {
-return next instanceof WalEvent.Commit commit && commit.xid() == rows.context().xid() && note.covers(commit.commit().lsn());
-}
+    return next instanceof WalEvent.Commit commit
+        && commit.xid() == rows.context().xid()
+        && note.covers(commit.commit().lsn());
+  }
 
-private synchronized void add(Hashed next) {
+  private synchronized void add(Hashed next) {
     if (!note.max(lastNoted).covers(next.commit())) {
       unnoted.add(next);
     } else {

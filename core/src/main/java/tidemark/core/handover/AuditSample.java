@@ -42,10 +42,10 @@ public final class AuditSample {
 
   public void add(WalEvent event) {
     if (event instanceof WalEvent.Rows rows) {
-events.addAll(rows.unpack());
-return;
-}
-events.add(event);
+      events.addAll(rows.unpack());
+      return;
+    }
+    events.add(event);
     if (event instanceof WalEvent.Commit commit) {
       end = end.max(commit.commit().lsn());
       transactions++;

@@ -32,10 +32,10 @@ public final class ByteWriter {
 
   public ByteWriter int16(int value) {
     reserve(2);
-bytes[size] = (byte) (value >>> 8);
-bytes[size + 1] = (byte) value;
-size += 2;
-return this;
+    bytes[size] = (byte) (value >>> 8);
+    bytes[size + 1] = (byte) value;
+    size += 2;
+    return this;
   }
 
   public ByteWriter int32(int value) {
@@ -55,26 +55,26 @@ return this;
 
   public ByteWriter int64(long value) {
     reserve(8);
-size += 8;
-return int32At(size - 8, (int) (value >>> 32)).int32At(size - 4, (int) value);
+    size += 8;
+    return int32At(size - 8, (int) (value >>> 32)).int32At(size - 4, (int) value);
   }
 
   /** Seven bits to a byte, lowest first: for numbers that are usually small. */
   public ByteWriter varint(long value) {
     reserve(varintBytes(value));
-long rest = value;
-for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-bytes[size++] = (byte) (rest | 0x80);
-}
-bytes[size++] = (byte) rest;
-return this;
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      bytes[size++] = (byte) (rest | 0x80);
+    }
+    bytes[size++] = (byte) rest;
+    return this;
   }
 
   public static int varintBytes(long value) {
-return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
-}
+    return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
+  }
 
-public ByteWriter bytes(byte[] source, int offset, int length) {
+  public ByteWriter bytes(byte[] source, int offset, int length) {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
@@ -125,7 +125,7 @@ public ByteWriter bytes(byte[] source, int offset, int length) {
   /** All that was written, followed by its checksum. Nothing may be written afterwards. */
   public byte[] withChecksum() {
     int32(checksum(bytes, size));
-return size == bytes.length ? bytes : toArray();
+    return size == bytes.length ? bytes : toArray();
   }
 
   static int checksum(byte[] bytes, int length) {

@@ -20,7 +20,6 @@ public final class EncodedChanges extends AbstractList<Change> {
   private final int first;
   private final int end;
   private final int changes;
-  
 
   /** A view of {@code spans[first, end)}. */
   public EncodedChanges(Span[] spans, int first, int end) {
@@ -30,18 +29,16 @@ public final class EncodedChanges extends AbstractList<Change> {
     int count = 0;
     for (int i = first; i < end; i++) {
       count += spans[i].changes();
-      
     }
     changes = count;
-    
   }
 
   void writeTo(ByteWriter out) {
     out.varint(changes);
-for (int i = first; i < end; i++) {
-out.bytes(spans[i].bytes(), spans[i].from(), spans[i].sizeBytes());
-}
-}
+    for (int i = first; i < end; i++) {
+      out.bytes(spans[i].bytes(), spans[i].from(), spans[i].sizeBytes());
+    }
+  }
 
   public int oldestSavepoint() {
     int oldest = Integer.MAX_VALUE;

@@ -37,12 +37,14 @@ public final class Tuple {
     this.starts = starts;
   }
 
-  /** For one who has just written the columns, and knows where each starts and the last one ends. */
-public static Tuple over(byte[] bytes, int[] starts) {
-return new Tuple(bytes, starts);
-}
+  /**
+   * For one who has just written the columns, and knows where each starts and the last one ends.
+   */
+  public static Tuple over(byte[] bytes, int[] starts) {
+    return new Tuple(bytes, starts);
+  }
 
-public static Tuple read(ByteReader in) {
+  public static Tuple read(ByteReader in) {
     int[] starts = new int[in.int16() + 1];
     for (int column = 0; column < starts.length - 1; column++) {
       starts[column] = in.position();

@@ -8,7 +8,9 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 
-/** The rows of a {@link WalEvent.Rows} in one array, which the garbage collector need not search. */
+/**
+ * The rows of a {@link WalEvent.Rows} in one array, which the garbage collector need not search.
+ */
 public final class PackedRows {
   private static final int INSERT = 'I';
   private static final int UPDATE = 'U';

@@ -15,10 +15,10 @@ public record SourceEvent(WalEvent event, Lsn at) {
   /** The size of its rows, or of its text. */
   public long sizeBytes() {
     if (event instanceof WalEvent.Rows rows) {
-return rows.packed().length;
-} else if (event instanceof WalEvent.Row row) {
-return row.sizeBytes();
-}
+      return rows.packed().length;
+    } else if (event instanceof WalEvent.Row row) {
+      return row.sizeBytes();
+    }
     return event instanceof WalEvent.LogicalMessage message ? message.content().length() : 0;
   }
 }

@@ -1,15 +1,15 @@
 package tidemark.core.source;
 
-import tidemark.core.log.SplitChanges;
-import tidemark.core.routing.Router;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.SplitChanges;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.ValueFragment;
+import tidemark.core.routing.Router;
 import tidemark.core.schema.ClosureReason;
 
 /** Something that happened in the source's WAL. */
@@ -28,25 +28,26 @@ public sealed interface WalEvent {
 
     Tuple row();
 
-/** The size of its values. */
-default long sizeBytes() {
-return row().sizeBytes();
-}
-}
+    /** The size of its values. */
+    default long sizeBytes() {
+      return row().sizeBytes();
+    }
+  }
 
-/**
+  /**
    * Stands for consecutive rows, which another thread has split already. If they turn out to need
    * another router, capture splits them again.
    *
    * @param packed see {@link PackedRows}
    * @param changes what {@code router} makes of them
    */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Rows(Context context, byte[] packed, Router router, SplitChanges changes) implements Content {
-public List<Row> unpack() {
-return PackedRows.unpack(context, packed);
-}
-}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Rows(Context context, byte[] packed, Router router, SplitChanges changes)
+      implements Content {
+    public List<Row> unpack() {
+      return PackedRows.unpack(context, packed);
+    }
+  }
 
   record Insert(Context context, int table, Tuple row) implements Row {}
 
@@ -55,14 +56,15 @@ return PackedRows.unpack(context, packed);
    *
    * @param before at least the old key; sent when the key changed, and sometimes when it did not
    */
-  record Update(Context context, int table, Lsn at, Optional<Tuple> before, Tuple row) implements Row {
-@Override
-public long sizeBytes() {
-return (long) row.sizeBytes() + (before.isPresent() ? before.get().sizeBytes() : 0);
-}
-}
+  record Update(Context context, int table, Lsn at, Optional<Tuple> before, Tuple row)
+      implements Row {
+    @Override
+    public long sizeBytes() {
+      return (long) row.sizeBytes() + (before.isPresent() ? before.get().sizeBytes() : 0);
+    }
+  }
 
-record Delete(Context context, int table, Tuple row) implements Row {}
+  record Delete(Context context, int table, Tuple row) implements Row {}
 
   /**
    * Part of a large value of a change that follows.

@@ -3,7 +3,6 @@ package tidemark.core.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.Fixtures.at;
 import static tidemark.core.Fixtures.row;
-import tidemark.core.Fixtures;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.Fixtures;
 import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
@@ -76,7 +76,8 @@ class RowRunTest {
     Capture capture = capture(frames);
     capture.unnoted().noted(new Lsn(100 * TRANSACTIONS / 3));
     Router router = capture.router();
-    Consumer<WalEvent> pass = ((Consumer<WalEvent>) capture.unnoted()::observe).andThen(capture::accept);
+    Consumer<WalEvent> pass =
+        ((Consumer<WalEvent>) capture.unnoted()::observe).andThen(capture::accept);
     RowRun run = new RowRun();
     for (WalEvent event : events) {
       if (inRuns && event instanceof WalEvent.Row row && run.add(row, router)) {

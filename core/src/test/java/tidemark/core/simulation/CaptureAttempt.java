@@ -1,7 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.routing.Router;
-import tidemark.core.capture.RowRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +13,7 @@ import tidemark.core.TextsInMemory;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.ChannelWatermarks;
 import tidemark.core.capture.ResyncedRows;
+import tidemark.core.capture.RowRun;
 import tidemark.core.capture.WalReleasePolicy;
 import tidemark.core.controller.ChannelEnd;
 import tidemark.core.controller.Event;
@@ -28,6 +27,7 @@ import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.Router;
 import tidemark.core.source.PgOutput;
 import tidemark.core.source.WalEvent;
 
@@ -50,7 +50,7 @@ final class CaptureAttempt extends Node {
   private TimedLsn holdLifted = TimedLsn.ZERO;
   private CommitDigest unnoted = CommitDigest.NONE;
   private Lsn floor;
-private Router routerAtTick;
+  private Router routerAtTick;
   private boolean ticking;
   private final boolean pushes = world.percent(70);
 
@@ -192,8 +192,8 @@ private Router routerAtTick;
   }
 
   private void tick() {
-ticking = false;
-routerAtTick = capture.router();
+    ticking = false;
+    routerAtTick = capture.router();
     for (int left = world.oneOf(1, 8, 40); left > 0 && mayRead(); left--) {
       Optional<byte[]> message = walsender.poll();
       if (message.isEmpty()) {
@@ -280,12 +280,14 @@ routerAtTick = capture.router();
   }
 
   /** Every other attempt does as the physical decoder's threads do, by a router that may be old. */
-private WalEvent splitAhead(WalEvent event) {
-RowRun run = new RowRun();
-return attempt % 2 == 0 && event instanceof WalEvent.Row row && run.add(row, routerAtTick) ? run.finish() : event;
-}
+  private WalEvent splitAhead(WalEvent event) {
+    RowRun run = new RowRun();
+    return attempt % 2 == 0 && event instanceof WalEvent.Row row && run.add(row, routerAtTick)
+        ? run.finish()
+        : event;
+  }
 
-private void accept(WalEvent event) {
+  private void accept(WalEvent event) {
     world.reachIf(
         event instanceof WalEvent.Commit commit && capture.read().covers(commit.commit()),
         Rare.SOURCE_REPEATED_A_COMMIT);

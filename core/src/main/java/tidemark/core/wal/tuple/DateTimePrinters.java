@@ -124,14 +124,18 @@ final class DateTimePrinters {
     }
     LocalDate date = LocalDate.ofEpochDay(EPOCH_DAY + day);
     int year = date.getYear();
-    out.padded(year > 0 ? year : 1 - year, 4).pair('-', date.getMonthValue()).pair('-', date.getDayOfMonth());
+    out.padded(year > 0 ? year : 1 - year, 4)
+        .pair('-', date.getMonthValue())
+        .pair('-', date.getDayOfMonth());
     return year > 0 ? "" : " BC";
   }
 
   /** Hours, minutes and seconds without a sign. The fraction has no trailing zeros. */
   private static void clock(long micros, TextBuffer out) {
     long seconds = Math.abs(micros / MICROS_PER_SECOND);
-    out.padded(seconds / 3600, 2).pair(':', (int) (seconds / 60 % 60)).pair(':', (int) (seconds % 60));
+    out.padded(seconds / 3600, 2)
+        .pair(':', (int) (seconds / 60 % 60))
+        .pair(':', (int) (seconds % 60));
     long fraction = Math.abs(micros % MICROS_PER_SECOND);
     if (fraction != 0) {
       int places = 6;

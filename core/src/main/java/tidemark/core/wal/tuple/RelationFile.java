@@ -5,14 +5,17 @@ package tidemark.core.wal.tuple;
  * default has been filled in.
  */
 public record RelationFile(int tablespace, int filenode) {
-// Each row's file is looked up twice, and a record's own methods are slow until they are optimized.
-@Override
-public boolean equals(Object object) {
-return object instanceof RelationFile other && filenode == other.filenode && tablespace == other.tablespace;
-}
+  // Each row's file is looked up twice, and a record's own methods are slow until they are
+  // optimized.
+  @Override
+  public boolean equals(Object object) {
+    return object instanceof RelationFile other
+        && filenode == other.filenode
+        && tablespace == other.tablespace;
+  }
 
-@Override
-public int hashCode() {
-return filenode;
-}
+  @Override
+  public int hashCode() {
+    return filenode;
+  }
 }

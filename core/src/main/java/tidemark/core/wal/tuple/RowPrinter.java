@@ -1,12 +1,10 @@
 package tidemark.core.wal.tuple;
 
-import java.util.Arrays;
 import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import tidemark.core.log.ByteReader;
-import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Tuple;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
@@ -54,7 +52,7 @@ public final class RowPrinter {
       }
       decompressor.startRow();
       int[] starts = printColumns(table.columns(), tuple, toast, mayBeUnchanged);
-return Tuple.over(text.toArray(), starts);
+      return Tuple.over(text.toArray(), starts);
     } catch (UndecodableWalException undecodable) {
       throw new UndecodableWalException(
           undecodable.reason(), "in table " + table.qualifiedName() + ", " + undecodable.detail());
@@ -64,11 +62,11 @@ return Tuple.over(text.toArray(), starts);
   }
 
   /** Returns where each printed column starts, and then where the last one ends. */
-private int[] printColumns(
+  private int[] printColumns(
       List<ColumnLayout> columns, HeapTuple tuple, ToastValues toast, boolean mayBeUnchanged) {
     tuple.requireAtMost(columns.size());
     int[] starts = new int[columns.size() + 1];
-int printed = 0;
+    int printed = 0;
     for (int i = 0; i < columns.size(); i++) {
       ColumnLayout column = columns.get(i);
       if (!column.published()) {
@@ -90,7 +88,7 @@ int printed = 0;
     }
     tuple.data().expectEnd();
     starts[printed] = text.size();
-return printed == columns.size() ? starts : Arrays.copyOf(starts, printed + 1);
+    return printed == columns.size() ? starts : Arrays.copyOf(starts, printed + 1);
   }
 
   private void printStored(

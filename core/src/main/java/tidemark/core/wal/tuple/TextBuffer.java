@@ -1,8 +1,7 @@
 package tidemark.core.wal.tuple;
 
-import java.util.stream.LongStream;
 import java.util.Arrays;
-import tidemark.core.log.ByteWriter;
+import java.util.stream.LongStream;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
 /**
@@ -13,9 +12,10 @@ final class TextBuffer {
   /** A buffer that has grown beyond this for a large row is released afterward. */
   private static final int RETAINED_BYTES = 64 << 10;
 
-  private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
-private final int limit;
+  private final int limit;
   private byte[] bytes = new byte[0];
   private int size;
 
@@ -62,39 +62,39 @@ private final int limit;
   /** A number that is not negative, with leading zeros up to {@code width} digits. */
   TextBuffer padded(long value, int width) {
     int count = Math.max(width, digitCount(value));
-reserve(count);
-int at = size + count;
-long rest = value;
-for (; at - size >= 2; rest /= 100) {
-at -= 2;
-putPair(at, (int) (rest % 100));
-}
-if (at > size) {
-bytes[size] = (byte) ('0' + rest);
-}
-size += count;
-return this;
-}
+    reserve(count);
+    int at = size + count;
+    long rest = value;
+    for (; at - size >= 2; rest /= 100) {
+      at -= 2;
+      putPair(at, (int) (rest % 100));
+    }
+    if (at > size) {
+      bytes[size] = (byte) ('0' + rest);
+    }
+    size += count;
+    return this;
+  }
 
-/** A separator, and then a number below 100 in two digits. */
-TextBuffer pair(char separator, int value) {
-reserve(3);
-bytes[size] = (byte) separator;
-putPair(size + 1, value);
-size += 3;
-return this;
-}
+  /** A separator, and then a number below 100 in two digits. */
+  TextBuffer pair(char separator, int value) {
+    reserve(3);
+    bytes[size] = (byte) separator;
+    putPair(size + 1, value);
+    size += 3;
+    return this;
+  }
 
-private void putPair(int at, int value) {
-bytes[at] = (byte) ('0' + value / 10);
-bytes[at + 1] = (byte) ('0' + value % 10);
-}
+  private void putPair(int at, int value) {
+    bytes[at] = (byte) ('0' + value / 10);
+    bytes[at + 1] = (byte) ('0' + value % 10);
+  }
 
-static int digitCount(long value) {
-// 1233 / 4096 is about the decimal logarithm of 2.
-int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * 1233 >> 12;
-return (value | 1) < POWERS_OF_TEN[fewest] ? fewest : fewest + 1;
-}
+  static int digitCount(long value) {
+    // 1233 / 4096 is about the decimal logarithm of 2.
+    int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * 1233 >> 12;
+    return (value | 1) < POWERS_OF_TEN[fewest] ? fewest : fewest + 1;
+  }
 
   /** One byte as two lowercase hexadecimal digits. */
   TextBuffer hex(int value) {
@@ -138,16 +138,14 @@ return (value | 1) < POWERS_OF_TEN[fewest] ? fewest : fewest + 1;
   void endCounted(int start) {
     int length = size - start;
     bytes[start - 4] = (byte) (length >>> 24);
-bytes[start - 3] = (byte) (length >>> 16);
-bytes[start - 2] = (byte) (length >>> 8);
-bytes[start - 1] = (byte) length;
+    bytes[start - 3] = (byte) (length >>> 16);
+    bytes[start - 2] = (byte) (length >>> 8);
+    bytes[start - 1] = (byte) length;
   }
 
   byte[] toArray() {
-return Arrays.copyOf(bytes, size);
-}
-
-
+    return Arrays.copyOf(bytes, size);
+  }
 
   void clear() {
     size = 0;
@@ -158,12 +156,12 @@ return Arrays.copyOf(bytes, size);
 
   private void reserve(int more) {
     if (bytes.length - size < more) {
-grow(more);
-}
-}
+      grow(more);
+    }
+  }
 
-private void grow(int more) {
-if (limit - size < more) {
+  private void grow(int more) {
+    if (limit - size < more) {
       throw new UndecodableWalException(
           Reason.TOO_LARGE, "a row's text is longer than " + limit + " bytes");
     }

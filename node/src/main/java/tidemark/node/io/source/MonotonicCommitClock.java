@@ -19,9 +19,8 @@ public final class MonotonicCommitClock {
   /** For each open transaction with a change, the oldest savepoint that has one. */
   private final Map<Integer, Integer> changed = new HashMap<>();
 
-  
-/** Of the last change, unless that is in {@link #changed}. Most commits follow theirs at once. */
-private WalEvent.Context lastChange;
+  /** Of the last change, unless that is in {@link #changed}. Most commits follow theirs at once. */
+  private WalEvent.Context lastChange;
 
   private TimedLsn counted;
   private Lsn after;
@@ -45,33 +44,37 @@ private WalEvent.Context lastChange;
               ? logicalMessage.origin()
               : content.context();
       if (!(content instanceof WalEvent.Relation) && !isLast(context)) {
-keepLastChange();
-lastChange = context;
-}
-} else if (event instanceof WalEvent.Abort abort) {
-keepLastChange();
-changed.computeIfPresent(abort.context().xid(), (xid, oldest) -> oldest < abort.context().savepoint() ? oldest : null);
-} else if (event instanceof WalEvent.Commit commit) {
-boolean followsItsChange = lastChange != null && lastChange.xid() == commit.xid();
-if (followsItsChange) {
-lastChange = null;
-}
-boolean hadChange = !changed.isEmpty() && changed.remove(commit.xid()) != null;
-return count(commit, followsItsChange || hadChange);
-}
-return event;
-}
+        keepLastChange();
+        lastChange = context;
+      }
+    } else if (event instanceof WalEvent.Abort abort) {
+      keepLastChange();
+      changed.computeIfPresent(
+          abort.context().xid(),
+          (xid, oldest) -> oldest < abort.context().savepoint() ? oldest : null);
+    } else if (event instanceof WalEvent.Commit commit) {
+      boolean followsItsChange = lastChange != null && lastChange.xid() == commit.xid();
+      if (followsItsChange) {
+        lastChange = null;
+      }
+      boolean hadChange = !changed.isEmpty() && changed.remove(commit.xid()) != null;
+      return count(commit, followsItsChange || hadChange);
+    }
+    return event;
+  }
 
-private boolean isLast(WalEvent.Context context) {
-return lastChange != null && lastChange.xid() == context.xid() && lastChange.savepoint() == context.savepoint();
-}
+  private boolean isLast(WalEvent.Context context) {
+    return lastChange != null
+        && lastChange.xid() == context.xid()
+        && lastChange.savepoint() == context.savepoint();
+  }
 
-private void keepLastChange() {
-if (lastChange != null) {
-changed.merge(lastChange.xid(), lastChange.savepoint(), Math::min);
-lastChange = null;
-}
-}
+  private void keepLastChange() {
+    if (lastChange != null) {
+      changed.merge(lastChange.xid(), lastChange.savepoint(), Math::min);
+      lastChange = null;
+    }
+  }
 
   private WalEvent count(WalEvent.Commit event, boolean counts) {
     TimedLsn commit = event.commit();

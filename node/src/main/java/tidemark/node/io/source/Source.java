@@ -1,17 +1,17 @@
 package tidemark.node.io.source;
 
-import java.util.function.Supplier;
-import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tidemark.core.Problem;
 import tidemark.core.capture.Admissions;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.Router;
 import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -250,9 +250,9 @@ public interface Source {
     }
 
     /** From now on it may give {@link tidemark.core.source.WalEvent.Rows}, by the latest router. */
-default void splitAhead(Supplier<Router> router) {}
+    default void splitAhead(Supplier<Router> router) {}
 
-/** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */
+    /** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */
     default void requestKeepalive() throws IOException, SQLException {}
   }
 

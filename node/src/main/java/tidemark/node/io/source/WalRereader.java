@@ -1,7 +1,5 @@
 package tidemark.node.io.source;
 
-import java.util.function.Supplier;
-import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -11,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Supplier;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.DigestCheck;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.Receipts;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.Router;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 
@@ -158,11 +158,12 @@ final class WalRereader implements Source.Stream {
   }
 
   @Override
-public void splitAhead(Supplier<Router> router) {
-stream.splitAhead(router);
-}
+  public void splitAhead(Supplier<Router> router) {
+    stream.splitAhead(router);
+  }
 
-@Override public void release(Lsn lsn) throws IOException, SQLException {
+  @Override
+  public void release(Lsn lsn) throws IOException, SQLException {
     stream.release(lsn);
   }
 }

@@ -1,6 +1,5 @@
 package tidemark.node.role.capture;
 
-import tidemark.core.routing.Router;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
@@ -162,6 +162,7 @@ final class CaptureLoop {
       synchronized (this) {
         need = held.need();
         if (need != HeldEvents.Need.NOTHING) {
+          schedule.passed(held.lastCommitTaken(), System.nanoTime());
           nanos = schedule.nanosUntilLook(need, lastCutNanos + busyNanos, System.nanoTime());
           if (nanos <= 0) {
             return held.beginLook();
@@ -188,10 +189,10 @@ final class CaptureLoop {
   }
 
   Router router() {
-return capture.router();
-}
+    return capture.router();
+  }
 
-UnnotedCommits unnoted() {
+  UnnotedCommits unnoted() {
     return capture.unnoted();
   }
 

@@ -1,6 +1,5 @@
 package tidemark.node.role.capture;
 
-import tidemark.core.source.SourceEncoding;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.source.LargeValueSplitter;
 import tidemark.core.source.RowLimits;
 import tidemark.core.source.RowTranscoder;
+import tidemark.core.source.SourceEncoding;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
@@ -123,9 +123,9 @@ final class SourceReader {
           new RowTranscoder(wal.encoding(), at -> RowLimits.largestRowBytes(rowLimits.heapAt(at)));
       Source.Stream stream = wal.from(captureLoop.read());
       if (wal.encoding() instanceof SourceEncoding.Utf8) {
-stream.splitAhead(captureLoop::router); // Other rows have to be converted first.
-}
-captureLoop.unnoted().noted(wal.notedCommits());
+        stream.splitAhead(captureLoop::router); // Other rows have to be converted first.
+      }
+      captureLoop.unnoted().noted(wal.notedCommits());
       return stream;
     } catch (ConfigException e) {
       throw e.asRetryable();

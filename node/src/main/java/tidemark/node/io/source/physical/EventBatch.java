@@ -1,6 +1,5 @@
 package tidemark.node.io.source.physical;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.capture.RowRun;
@@ -15,10 +14,10 @@ import tidemark.core.wal.tuple.RowPrinter;
  * batches.
  */
 final class EventBatch {
-  /** Text can be far longer than what is stored. Beyond this factor it is printed only when taken. */
+  /**
+   * Text can be far longer than what is stored. Beyond this factor it is printed only when taken.
+   */
   private static final int MOST_GROWTH = 3;
-
-  
 
   private final PendingEvent[] pending;
   private final long bytes;
@@ -40,39 +39,41 @@ final class EventBatch {
    * must come before {@link #take}.
    */
   synchronized void prepare(RowPrinter printer, RowRun run, Optional<Router> router) {
-if (prepared != null) {
-return;
-}
-prepared = new SourceEvent[pending.length];
-for (long room = MOST_GROWTH * bytes; printed < pending.length && room > 0; printed++) {
-SourceEvent next;
-try {
-next = pending[printed].print(printer);
-} catch (RuntimeException | StackOverflowError e) {
-break; // The taker tries that row again when its turn comes, and with more room.
-}
-pending[printed] = null;
-room -= next.sizeBytes();
-add(next, run, router);
-}
-finish(run);
-}
+    if (prepared != null) {
+      return;
+    }
+    prepared = new SourceEvent[pending.length];
+    for (long room = MOST_GROWTH * bytes; printed < pending.length && room > 0; printed++) {
+      SourceEvent next;
+      try {
+        next = pending[printed].print(printer);
+      } catch (RuntimeException | StackOverflowError e) {
+        break; // The taker tries that row again when its turn comes, and with more room.
+      }
+      pending[printed] = null;
+      room -= next.sizeBytes();
+      add(next, run, router);
+    }
+    finish(run);
+  }
 
-private void add(SourceEvent next, RowRun run, Optional<Router> router) {
-while (!(router.isPresent() && next.event() instanceof WalEvent.Row row && run.add(row, router.get()))) {
-if (run.isEmpty()) {
-prepared[preparedCount++] = next;
-return;
-}
-finish(run);
-}
-}
+  private void add(SourceEvent next, RowRun run, Optional<Router> router) {
+    while (!(router.isPresent()
+        && next.event() instanceof WalEvent.Row row
+        && run.add(row, router.get()))) {
+      if (run.isEmpty()) {
+        prepared[preparedCount++] = next;
+        return;
+      }
+      finish(run);
+    }
+  }
 
-private void finish(RowRun run) {
-if (!run.isEmpty()) {
-prepared[preparedCount++] = SourceEvent.of(run.finish());
-}
-}
+  private void finish(RowRun run) {
+    if (!run.isEmpty()) {
+      prepared[preparedCount++] = SourceEvent.of(run.finish());
+    }
+  }
 
   /** The next event; null if there is none. */
   SourceEvent take(RowPrinter printer) {

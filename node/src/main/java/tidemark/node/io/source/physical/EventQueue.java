@@ -1,18 +1,18 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.core.capture.RowRun;
-import java.util.function.Supplier;
-import tidemark.core.routing.Router;
-import java.util.Optional;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import tidemark.core.capture.RowRun;
+import tidemark.core.routing.Router;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.wal.PendingEvent;
 import tidemark.core.wal.tuple.RowPrinter;
@@ -20,7 +20,8 @@ import tidemark.node.base.task.Scope;
 
 /**
  * Passes events from the decoder's thread to capture's, in order and in bounded memory. While few
- * are waiting, capture's thread prints and splits their rows itself. When they pile up, other threads do.
+ * are waiting, capture's thread prints and splits their rows itself. When they pile up, other
+ * threads do.
  */
 final class EventQueue {
   private static final int BATCH_BYTES = 128 << 10;
@@ -33,14 +34,13 @@ final class EventQueue {
 
   private static final int PRINTERS = 2;
   private static final int LARGEST_ROW_PRINTED_AHEAD_BYTES = 1 << 20;
-  
 
   private final Queue<EventBatch> batches = new ArrayDeque<>();
   private final BlockingQueue<EventBatch> unprinted =
       new ArrayBlockingQueue<>(CAPACITY_BYTES / PILE_BYTES);
   private long queuedBytes;
   private boolean ended;
-private volatile Optional<Supplier<Router>> router = Optional.empty();
+  private volatile Optional<Supplier<Router>> router = Optional.empty();
 
   // For the producer alone.
   private final List<PendingEvent> filling = new ArrayList<>();
@@ -52,7 +52,7 @@ private volatile Optional<Supplier<Router>> router = Optional.empty();
    */
   final class Taker {
     private final RowPrinter printer;
-private final RowRun run = new RowRun();
+    private final RowRun run = new RowRun();
     private EventBatch draining = new EventBatch(List.of(), 0);
 
     Taker(int largestRowBytes) {
@@ -66,10 +66,10 @@ private final RowRun run = new RowRun();
      */
     SourceEvent take(Duration timeout) throws InterruptedIOException {
       if (draining.isTaken()) {
-draining = nextBatch(timeout).orElse(draining);
-draining.prepare(printer, run, router.map(Supplier::get));
-}
-return draining.take(printer);
+        draining = nextBatch(timeout).orElse(draining);
+        draining.prepare(printer, run, router.map(Supplier::get));
+      }
+      return draining.take(printer);
     }
 
     boolean isExhausted() {
@@ -78,11 +78,11 @@ return draining.take(printer);
   }
 
   /** See {@link tidemark.node.io.source.Source.Stream#splitAhead}. */
-void splitAhead(Supplier<Router> latest) {
-router = Optional.of(latest);
-}
+  void splitAhead(Supplier<Router> latest) {
+    router = Optional.of(latest);
+  }
 
-/** Starts the threads that print ahead. */
+  /** Starts the threads that print ahead. */
   void startPrinters(Scope scope) {
     for (int i = 0; i < PRINTERS; i++) {
       scope.spawn(
@@ -90,7 +90,8 @@ router = Optional.of(latest);
           () -> {
             RowPrinter printer = new RowPrinter(new Lz4Blocks(), LARGEST_ROW_PRINTED_AHEAD_BYTES);
             RowRun run = new RowRun();
-while (true) { unprinted.take().prepare(printer, run, router.map(Supplier::get));
+            while (true) {
+              unprinted.take().prepare(printer, run, router.map(Supplier::get));
             }
           });
     }
@@ -140,7 +141,8 @@ while (true) { unprinted.take().prepare(printer, run, router.map(Supplier::get))
   }
 
   @SuppressWarnings("WaitNotInLoop") // Returning early does no harm.
-  private synchronized Optional<EventBatch> nextBatch(Duration timeout) throws InterruptedIOException {
+  private synchronized Optional<EventBatch> nextBatch(Duration timeout)
+      throws InterruptedIOException {
     try {
       if (batches.isEmpty() && !ended) {
         TimeUnit.NANOSECONDS.timedWait(this, timeout.toNanos());

@@ -1,7 +1,5 @@
 package tidemark.node.io.source.physical;
 
-import java.util.function.Supplier;
-import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -10,11 +8,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.XidSnapshot;
+import tidemark.core.routing.Router;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.core.wal.CatalogFollower;
@@ -55,6 +55,12 @@ final class PhysicalReader {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long STANDBY_POLL_NANOS = 500_000;
 
+  /**
+   * A keepalive can call for a look at the source, so in a backlog they grow rarer, down to one in
+   * this much WAL.
+   */
+  private static final long KEEPALIVE_BYTES = 64 << 20;
+
   /** Takes the WAL from {@code lsn} on, which is in {@code bytes[from, to)}. */
   @FunctionalInterface
   private interface WalConsumer {
@@ -89,6 +95,8 @@ final class PhysicalReader {
   private PhysicalWalStream wal;
   private Lsn deliverAfter = Lsn.MAX;
   private Lsn decoded = Lsn.ZERO;
+  private long keepaliveAt;
+  private boolean isBehind;
 
   private PhysicalReader(
       Scope scope, SlotAccess access, Lsn walsenderPosition, PhysicalDecoding decoding) {
@@ -297,6 +305,7 @@ final class PhysicalReader {
         long allowed = awaitStandbys(at, end);
         int offset = piece.from() + (int) (at - piece.lsn());
         readUpTo = allowed;
+        isBehind = allowed == piece.end() && piece.flushed() > piece.end();
         consumer.accept(at, piece.bytes(), offset, offset + (int) (allowed - at));
         at = allowed;
       }
@@ -335,11 +344,18 @@ final class PhysicalReader {
       queuePosition(decoder);
       throw doubt;
     }
-    queuePosition(decoder);
+    if (isBehind
+        && readUpTo - keepaliveAt
+            < Math.min(KEEPALIVE_BYTES, (keepaliveAt - deliverAfter.bits()) / 2)) {
+      flush();
+    } else {
+      queuePosition(decoder);
+    }
   }
 
   private void queuePosition(WalDecoder decoder) throws SQLException, InterruptedException {
     if (!deliverAfter.covers(decoder.decodedUpTo())) {
+      keepaliveAt = readUpTo;
       queue.add(
           new PendingEvent.Ready(
               new WalEvent.Keepalive(decoder.decodedUpTo(), WalEvent.CatalogWrites.NONE)));
@@ -428,10 +444,10 @@ final class PhysicalReader {
   }
 
   void splitAhead(Supplier<Router> router) {
-queue.splitAhead(router);
-}
+    queue.splitAhead(router);
+  }
 
-void tookOver() {
+  void tookOver() {
     atWork = true;
   }
 

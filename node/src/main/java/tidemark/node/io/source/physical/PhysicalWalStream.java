@@ -25,8 +25,11 @@ final class PhysicalWalStream {
 
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The WAL from {@code lsn} on is in {@code bytes[from, to)}, until the next piece is read. */
-  record Piece(long lsn, byte[] bytes, int from, int to) {
+  /**
+   * The WAL from {@code lsn} on is in {@code bytes[from, to)}, until the next piece is read. The
+   * source had flushed it up to {@code flushed}.
+   */
+  record Piece(long lsn, byte[] bytes, int from, int to, long flushed) {
     long end() {
       return lsn + (to - from);
     }
@@ -81,7 +84,8 @@ final class PhysicalWalStream {
     } else if (buffer[0] != 'w' || length < HEADER_BYTES) {
       throw new SQLException("the source sent a message of an unknown kind", "XX000");
     }
-    Piece piece = new Piece(ByteBuffer.wrap(buffer).getLong(1), buffer, HEADER_BYTES, length);
+    ByteBuffer header = ByteBuffer.wrap(buffer, 1, HEADER_BYTES - 1);
+    Piece piece = new Piece(header.getLong(), buffer, HEADER_BYTES, length, header.getLong());
     received = piece.end();
     heartbeat();
     return Optional.of(piece);

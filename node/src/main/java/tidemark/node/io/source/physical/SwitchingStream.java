@@ -1,7 +1,5 @@
 package tidemark.node.io.source.physical;
 
-import java.util.function.Supplier;
-import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
@@ -10,9 +8,11 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import tidemark.core.handover.HandoverPolicy;
 import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.Lsn;
+import tidemark.core.routing.Router;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.node.base.task.Scope;
@@ -57,7 +57,7 @@ final class SwitchingStream implements Source.Stream {
   private Optional<SlotAdvancer> advancer = Optional.empty();
 
   private Lsn released = Lsn.ZERO;
-private Optional<Supplier<Router>> router = Optional.empty();
+  private Optional<Supplier<Router>> router = Optional.empty();
 
   /** How far a walsender has delivered. */
   private volatile Lsn logicalUpTo;
@@ -145,7 +145,7 @@ private Optional<Supplier<Router>> router = Optional.empty();
 
   private void switchToPhysical(PhysicalReader physical) {
     physical.tookOver();
-router.ifPresent(physical::splitAhead);
+    router.ifPresent(physical::splitAhead);
     secondReading = Optional.of(physical.secondReading());
     rollbacks.addAll(splice.cut());
     walsenderScope.renew();
@@ -198,12 +198,13 @@ router.ifPresent(physical::splitAhead);
   }
 
   @Override
-public void splitAhead(Supplier<Router> latest) {
-router = Optional.of(latest);
-reader.ifPresent(physical -> physical.splitAhead(latest));
-}
+  public void splitAhead(Supplier<Router> latest) {
+    router = Optional.of(latest);
+    reader.ifPresent(physical -> physical.splitAhead(latest));
+  }
 
-@Override public void release(Lsn lsn) throws IOException, SQLException {
+  @Override
+  public void release(Lsn lsn) throws IOException, SQLException {
     released = released.max(lsn);
     if (advancer.isPresent()) {
       advancer.get().release(released.min(confirmed()));
