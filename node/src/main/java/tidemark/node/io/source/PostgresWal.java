@@ -44,7 +44,8 @@ final class PostgresWal implements Source.Wal {
   private final Source.Incarnation incarnation;
   private final SourceEncoding encoding;
   private Optional<WalRereader> reread = Optional.empty();
-  private boolean promoted;
+  private Optional<Source.Overflow> overflow = Optional.empty();
+private boolean promoted;
   private Lsn foundReleased = Lsn.ZERO;
   private List<TimedLsn> commitsReread = List.of();
   private Lsn readLimit = Lsn.MAX;
@@ -147,7 +148,11 @@ final class PostgresWal implements Source.Wal {
   }
 
   @Override
-  public void checkContinues(WalFingerprint fingerprint, Lsn resume)
+public void overflowTo(Source.Overflow taker) {
+overflow = Optional.of(taker);
+}
+
+@Override public void checkContinues(WalFingerprint fingerprint, Lsn resume)
       throws IOException, SQLException {
     TimelineHistory.Branch read =
         fingerprint.incarnation().isPresent()
@@ -231,10 +236,10 @@ final class PostgresWal implements Source.Wal {
     Scope rereading = scope.own(new Scope());
     Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
-    WalRereader again = new WalRereader(stream, from.max(PostgresSource.released(session, slot)));
+    WalRereader again = new WalRereader(stream, from.max(PostgresSource.released(session, slot)), resume, overflow.filter(unused -> fingerprint.incarnation().equals(Optional.of(incarnation))));
     Lsn lastCommit = again.check(fingerprint, digests);
     commitsReread = again.takeCommits();
-    if (again.rewindTo(resume)) {
+    if (again.canGoOn()) {
       reread = Optional.of(again);
     } else {
       rereading.close();

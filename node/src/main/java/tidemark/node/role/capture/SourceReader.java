@@ -1,5 +1,10 @@
 package tidemark.node.role.capture;
 
+import java.util.function.Supplier;
+import tidemark.core.routing.Router;
+import java.io.InterruptedIOException;
+import tidemark.core.handover.StreamSplice;
+import tidemark.core.source.SourceEncoding;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,7 +22,6 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.source.LargeValueSplitter;
 import tidemark.core.source.RowLimits;
 import tidemark.core.source.RowTranscoder;
-import tidemark.core.source.SourceEncoding;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
@@ -61,6 +65,13 @@ final class SourceReader {
   private int pollsHeld;
   private long rowsFed;
   private Source.Watch watch;
+private WalReleasePolicy walRelease;
+
+/** Empty until it has passed its check. */
+private Optional<Source.Stream> admitted = Optional.empty();
+
+
+
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
 
@@ -87,10 +98,12 @@ final class SourceReader {
     attempt.spawnWithRetry(
         new Retry("recording the source's last commit"), unused -> divergenceCheck.keepRecording());
     watch = source.watch(attempt, setup.slot());
+walRelease = new WalReleasePolicy(queuesAreRedundant);
     attempt.spawnWithRetry(
         new Retry("source", notes::obstacle),
         connection -> {
           Source.Stream stream = connect(connection);
+admitted = Optional.of(stream);
           LOG.info(
               "following the source's WAL from {} on {} channels",
               captureLoop.read(),
@@ -100,7 +113,7 @@ final class SourceReader {
           attempt.spawn(
               "watching the catalogs", () -> catalogWatch.run(attempt, stream::confirmed));
           try {
-            Problem obstacle = follow(stream, new WalReleasePolicy(queuesAreRedundant));
+            Problem obstacle = follow(stream);
             LOG.error("{}", obstacle);
             notes.obstacle(obstacle.toString());
           } catch (IOException | SQLException | RuntimeException e) {
@@ -114,28 +127,69 @@ final class SourceReader {
   }
 
   private Source.Stream connect(Scope connection) throws Exception {
-    try {
+Overflow overflow = new Overflow();
+try {
       Source.Wal wal = source.wal(connection, setup.slot());
       poll(); // Its warning may explain why the next step takes long.
-      divergenceCheck.admit(connection, wal);
-      captureLoop.setFloor(wal.readAtMost());
+      
       transcoder =
           new RowTranscoder(wal.encoding(), at -> RowLimits.largestRowBytes(rowLimits.heapAt(at)));
-      Source.Stream stream = wal.from(captureLoop.read());
-      if (wal.encoding() instanceof SourceEncoding.Utf8) {
-        stream.splitAhead(captureLoop::router); // Other rows have to be converted first.
-      }
-      captureLoop.unnoted().noted(wal.notedCommits());
-      return stream;
-    } catch (ConfigException e) {
+      wal.overflowTo(overflow);
+divergenceCheck.admit(connection, wal);
+captureLoop.setFloor(wal.readAtMost());
+Source.Stream stream = wal.from(captureLoop.read());
+overflow.router().ifPresent(stream::splitAhead);
+captureLoop.unnoted().noted(wal.notedCommits());
+      overflow.keep();
+return stream; } catch (ConfigException e) {
       throw e.asRetryable();
     } catch (SQLException e) {
-      throw Database.isUnavailable(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
-    }
-  }
+      throw Database.isUnavailable(e) ? e : new ProblemException(List.of(source.cannotUse(e))); } finally {
+overflow.rollBack();
+} }
+
+/** Feeds capture what a stream's check has no room for. */
+private final class Overflow implements Source.Overflow {
+/** Turns its commits into rollbacks, since capture has them already. */
+private final StreamSplice splice = new StreamSplice(captureLoop.read());
+
+@Override
+public Optional<Supplier<Router>> router() {
+// Other rows have to be converted before they are split.
+return transcoder.encoding() instanceof SourceEncoding.Utf8 ? Optional.of(captureLoop::router) : Optional.empty();
+}
+
+@Override
+public boolean take(SourceEvent event) throws IOException, SQLException {
+try {
+if (feed(splice.pass(event))) {
+return true;
+}
+while (captureLoop.throttle().isPresent() && !captureLoop.isHeldUpByQueues()) {
+Thread.sleep(THROTTLED_MILLIS);
+}
+return !captureLoop.isHeldUpByQueues();
+} catch (InterruptedException e) {
+Thread.currentThread().interrupt();
+throw new InterruptedIOException();
+}
+}
+
+@Override
+public void rollBack() throws IOException, SQLException {
+for (SourceEvent rollback : splice.cut()) {
+take(rollback);
+}
+}
+
+/** The stream has passed its check, and will end the transactions that it has begun. */
+void keep() {
+splice.cut();
+}
+}
 
   /** Returns only at a transaction that cannot be replicated. */
-  private Problem follow(Source.Stream stream, WalReleasePolicy walRelease)
+  private Problem follow(Source.Stream stream)
       throws IOException, SQLException, InterruptedException {
     // The event is handled in a method of its own, so that a large row can be
     // garbage-collected before the next one is read.
@@ -143,8 +197,8 @@ final class SourceReader {
       if (divergenceCheck.isBetweenTransactions()) {
         considerStartingAgain();
       }
-      if (!feed(stream.next(), stream, walRelease)) {
-        waitOutThrottle(stream, walRelease);
+      if (!feed(stream.next())) {
+        waitOutThrottle();
         Optional<Problem> obstacle = captureLoop.obstacle();
         if (obstacle.isPresent()) {
           return obstacle.get();
@@ -171,7 +225,7 @@ final class SourceReader {
   }
 
   /** Returns whether reading may go on at once. */
-  private boolean feed(SourceEvent received, Source.Stream stream, WalReleasePolicy walRelease)
+  private boolean feed(SourceEvent received)
       throws IOException, SQLException, InterruptedException {
     captureLoop.unnoted().observe(received.event());
     WalEvent event = divergenceCheck.observe(transcoder.convert(received));
@@ -186,7 +240,7 @@ final class SourceReader {
       long heap = rowLimits.heapAt(received.at());
       if (received.sizeBytes() <= RowLimits.largestRowBytes(heap)
           && LargeValueSplitter.shrinksTo(row, RowLimits.largestUnfragmentedBytes(heap))) {
-        feed(new LargeValueSplitter(row), stream, walRelease);
+        feed(new LargeValueSplitter(row));
       } else {
         free =
             accept(
@@ -198,7 +252,7 @@ final class SourceReader {
       free = accept(received.at(), event);
     }
     if (!(event instanceof WalEvent.Row) || ++rowsFed % ROWS_PER_LOOK_AT_THE_CLOCK == 0) {
-      release(stream, walRelease);
+      release();
     }
     return free;
   }
@@ -215,20 +269,20 @@ final class SourceReader {
   }
 
   /** The message may fill half of the heap, so little else may be buffered at the same time. */
-  private void feed(LargeValueSplitter fragments, Source.Stream stream, WalReleasePolicy walRelease)
+  private void feed(LargeValueSplitter fragments)
       throws IOException, SQLException, InterruptedException {
     while (fragments.hasNext()) {
       captureLoop.accept(fragments.next());
-      waitOutThrottle(stream, walRelease);
+      waitOutThrottle();
       while (captureLoop.unacknowledgedBytes() > BESIDE_LARGE_BYTES) {
         Thread.sleep(THROTTLED_MILLIS);
-        release(stream, walRelease);
+        release();
       }
-      release(stream, walRelease);
+      release();
     }
   }
 
-  private void waitOutThrottle(Source.Stream stream, WalReleasePolicy walRelease)
+  private void waitOutThrottle()
       throws IOException, SQLException, InterruptedException {
     while (captureLoop.obstacle().isEmpty()) {
       Optional<Capture.Throttle> why = captureLoop.throttle();
@@ -239,14 +293,14 @@ final class SourceReader {
         return;
       }
       Thread.sleep(THROTTLED_MILLIS);
-      release(stream, walRelease);
+      release();
     }
   }
 
-  private void release(Source.Stream stream, WalReleasePolicy walRelease)
+  private void release()
       throws IOException, SQLException {
     long now = System.nanoTime();
-    if (now - lastReleaseNanos > RELEASE_NANOS) {
+    if (now - lastReleaseNanos > RELEASE_NANOS && admitted.isPresent()) {
       lastReleaseNanos = now;
       Lsn gate =
           divergenceCheck
@@ -258,7 +312,7 @@ final class SourceReader {
       if (!consistent.covers(released)) {
         watch.allowReleasing(released);
       }
-      stream.release(released);
+      admitted.get().release(released);
     }
   }
 

@@ -1,5 +1,12 @@
 package tidemark.node.io.source;
 
+import tidemark.core.source.SourceEvent;
+import tidemark.core.routing.Router;
+import tidemark.core.log.Tuple;
+import com.google.common.collect.Iterables;
+import java.util.function.Supplier;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +27,9 @@ class WalRereaderTest {
   private static final Lsn START = new Lsn(1);
   private static final int KEEPALIVE_BYTES = 18;
   private static final long EPOCH_2000 = 946_684_800_000_000L;
+private static final int LARGE_ROWS = 20;
+private static final WalEvent LARGE_ROW = new WalEvent.Insert(new WalEvent.Context(7, 0), 1, Tuple.of(List.of(Optional.of("x".repeat(1 << 20)))));
+private static final WalEvent.Commit LARGE_COMMIT = new WalEvent.Commit(7, new TimedLsn(new Lsn(100), 2));
 
   /** Keepalives, whose LSNs count up. */
   private static final class Counting implements MessageStream {
@@ -38,7 +48,7 @@ class WalRereaderTest {
   void captureGoesOnWithWhatWasRereadAndThenWithTheSameStream() throws Exception {
     WalRereader rereader = rereadUpTo(3);
 
-    assertThat(rereader.rewindTo(START)).isTrue();
+    assertThat(rereader.canGoOn()).isTrue();
     for (long lsn = 2; lsn <= 4; lsn++) {
       assertThat(rereader.next().event()).isEqualTo(new WalEvent.Keepalive(new Lsn(lsn)));
     }
@@ -49,18 +59,86 @@ class WalRereaderTest {
    */
   @Test
   void whatDoesNotFitInMemoryIsReadFromTheSourceAgain() throws Exception {
-    assertThat(rereadUpTo((17 << 20) / KEEPALIVE_BYTES).rewindTo(START)).isFalse();
-  }
+    assertThat(rereadUpTo((17 << 20) / KEEPALIVE_BYTES).canGoOn()).isFalse(); }
+
+@Test
+void anOpenLargeTransactionOverflowsAndItsCommitIsKept() throws Exception {
+Taker taker = new Taker(Integer.MAX_VALUE);
+WalRereader rereader = rereadLargeTransaction(List.of(), taker);
+
+assertThat(taker.open).hasSize(LARGE_ROWS).containsOnly(LARGE_ROW);
+assertThat(rereader.canGoOn()).isTrue();
+assertThat(rereader.next().event()).isEqualTo(LARGE_COMMIT);
+}
+
+@Test
+void nothingOverflowsFromBeyondWhereCaptureResumes() throws Exception {
+Taker taker = new Taker(0);
+
+assertThat(rereadLargeTransaction(List.of(new WalEvent.Keepalive(new Lsn(2))), taker).canGoOn()).isFalse();
+assertThat(taker.offered).isZero();
+}
+
+@Test
+void whatHasOverflownIsRolledBackIfCaptureTakesNoMore() throws Exception {
+Taker taker = new Taker(3);
+
+assertThat(rereadLargeTransaction(List.of(), taker).canGoOn()).isFalse();
+assertThat(taker.offered).isEqualTo(3);
+assertThat(taker.open).isEmpty();
+}
+
+private static final class Taker implements Source.Overflow {
+final List<WalEvent> open = new ArrayList<>();
+final int wanted;
+int offered;
+
+Taker(int wanted) {
+this.wanted = wanted;
+}
+
+@Override
+public Optional<Supplier<Router>> router() {
+return Optional.empty();
+}
+
+@Override
+public boolean take(SourceEvent event) {
+open.add(event.event());
+return ++offered < wanted;
+}
+
+@Override
+public void rollBack() {
+open.clear();
+}
+}
+
+private static WalRereader rereadLargeTransaction(List<WalEvent> before, Taker taker) throws Exception {
+Iterator<WalEvent> events = Iterables.concat(before, Collections.nCopies(LARGE_ROWS, LARGE_ROW), List.of(LARGE_COMMIT)).iterator();
+Source.Stream stream = new Source.Stream() {
+@Override
+public SourceEvent next() {
+return SourceEvent.of(events.next());
+}
+
+@Override
+public void release(Lsn released) {}
+};
+return check(new WalRereader(stream, START, START, Optional.of(taker)), LARGE_COMMIT.commit());
+}
 
   private static WalRereader rereadUpTo(long end) throws Exception {
-    WalRereader rereader =
-        new WalRereader(new PgOutputStream(new Counting(), new SourceEncoding.Utf8()), START);
+Source.Stream stream = new PgOutputStream(new Counting(), new SourceEncoding.Utf8());
+return check(new WalRereader(stream, START, START, Optional.empty()), new TimedLsn(new Lsn(end), 0));
+}
+
+private static WalRereader check(WalRereader rereader, TimedLsn queued) throws Exception {
     rereader.check(
         new WalFingerprint(
             Optional.empty(),
             WalFingerprint.KnownCommit.at(START),
-            new TimedLsn(new Lsn(end), 0),
-            CommitDigest.NONE,
+            queued, CommitDigest.NONE,
             new WalFingerprint.Copies(
                 START, TimedLsn.ZERO, Lsn.ZERO, Lsn.ZERO, TimedLsn.ZERO, List.of()),
             false),
@@ -103,8 +181,7 @@ class WalRereaderTest {
           @Override
           public void release(Lsn released) {}
         };
-    new WalRereader(new PgOutputStream(stream, new SourceEncoding.Utf8()), START)
-        .check(
+    new WalRereader(new PgOutputStream(stream, new SourceEncoding.Utf8()), START, START, Optional.empty()).check(
             new WalFingerprint(
                 Optional.empty(),
                 WalFingerprint.KnownCommit.at(START),
