@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fuzzer;
 import tidemark.core.source.SourceEvent;
@@ -57,6 +58,12 @@ class WalDecoderFuzzTest {
           SyntheticWal.insert(31, 0, 3),
           SyntheticWal.relationMap(31, SCHEMAS, NEW_FILE),
           SyntheticWal.commit(31));
+
+  /** Loading the decoder's classes allocates megabytes, which must not count against an input. */
+  @BeforeAll
+  static void loadClasses() {
+    decodeUnwatched(walOf(RECORDS), new Fuzzer(0));
+  }
 
   @Test
   void theUndamagedWalIsDecodedThroughItsSchemaChanges() {

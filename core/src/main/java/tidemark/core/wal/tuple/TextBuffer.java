@@ -92,7 +92,7 @@ final class TextBuffer {
 
   static int digitCount(long value) {
     // 1233 / 4096 is about the decimal logarithm of 2.
-    int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * 1233 >> 12;
+    int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * 1233 / 4096;
     return (value | 1) < POWERS_OF_TEN[fewest] ? fewest : fewest + 1;
   }
 

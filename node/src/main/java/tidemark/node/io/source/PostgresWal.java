@@ -45,7 +45,7 @@ final class PostgresWal implements Source.Wal {
   private final SourceEncoding encoding;
   private Optional<WalRereader> reread = Optional.empty();
   private Optional<Source.Overflow> overflow = Optional.empty();
-private boolean promoted;
+  private boolean promoted;
   private Lsn foundReleased = Lsn.ZERO;
   private List<TimedLsn> commitsReread = List.of();
   private Lsn readLimit = Lsn.MAX;
@@ -148,11 +148,12 @@ private boolean promoted;
   }
 
   @Override
-public void overflowTo(Source.Overflow taker) {
-overflow = Optional.of(taker);
-}
+  public void overflowTo(Source.Overflow taker) {
+    overflow = Optional.of(taker);
+  }
 
-@Override public void checkContinues(WalFingerprint fingerprint, Lsn resume)
+  @Override
+  public void checkContinues(WalFingerprint fingerprint, Lsn resume)
       throws IOException, SQLException {
     TimelineHistory.Branch read =
         fingerprint.incarnation().isPresent()
@@ -236,7 +237,12 @@ overflow = Optional.of(taker);
     Scope rereading = scope.own(new Scope());
     Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
-    WalRereader again = new WalRereader(stream, from.max(PostgresSource.released(session, slot)), resume, overflow.filter(unused -> fingerprint.incarnation().equals(Optional.of(incarnation))));
+    WalRereader again =
+        new WalRereader(
+            stream,
+            from.max(PostgresSource.released(session, slot)),
+            resume,
+            overflow.filter(unused -> fingerprint.incarnation().equals(Optional.of(incarnation))));
     Lsn lastCommit = again.check(fingerprint, digests);
     commitsReread = again.takeCommits();
     if (again.canGoOn()) {

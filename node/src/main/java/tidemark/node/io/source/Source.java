@@ -170,9 +170,9 @@ public interface Source {
     }
 
     /** Lets {@link #checkContinues} pass on what it has no room for. */
-default void overflowTo(Overflow overflow) {}
+    default void overflowTo(Overflow overflow) {}
 
-/**
+    /**
      * Fails unless this WAL continues what was read before. Streaming will then start at {@code
      * resume}.
      */
@@ -185,20 +185,22 @@ default void overflowTo(Overflow overflow) {}
   }
 
   /**
-   * Takes events from before the place where capture resumes, of a stream that has yet to pass its check. They take no effect without a later commit. So an open large transaction is decoded once, and not twice.
+   * Takes events from before the place where capture resumes, of a stream that has yet to pass its
+   * check. They take no effect without a later commit. So an open large transaction is decoded
+   * once, and not twice.
    */
-interface Overflow {
-/** See {@link Stream#splitAhead}. */
-Optional<Supplier<Router>> router();
+  interface Overflow {
+    /** See {@link Stream#splitAhead}. */
+    Optional<Supplier<Router>> router();
 
-/** Returns whether it wants more. */
-boolean take(SourceEvent event) throws IOException, SQLException;
+    /** Returns whether it wants more. */
+    boolean take(SourceEvent event) throws IOException, SQLException;
 
-/** Another stream will begin the open transactions again. */
-void rollBack() throws IOException, SQLException;
-}
+    /** Another stream will begin the open transactions again. */
+    void rollBack() throws IOException, SQLException;
+  }
 
-/** Checks periodically on a source that is being read. */
+  /** Checks periodically on a source that is being read. */
   interface Watch {
     /** Returns a warning, if one is due. Fails if reading must not go on. */
     Optional<Problem> poll() throws SQLException;

@@ -1,8 +1,5 @@
 package tidemark.node.io.source;
 
-import tidemark.core.handover.StreamSplice;
-import java.util.function.Supplier;
-import tidemark.core.routing.Router;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -12,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Supplier;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.DigestCheck;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.Receipts;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.Router;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 
@@ -27,7 +26,9 @@ import tidemark.core.source.WalEvent;
  * at those LSNs reveal the difference.
  *
  * <p>Starting a stream is expensive, since the source decodes from well before its start. So the
- * events are kept, and once they have passed the check, capture goes on with this same stream. That holds only if they fit in memory, but for those before the place where capture resumes, which can go to a {@link Source.Overflow}.
+ * events are kept, and once they have passed the check, capture goes on with this same stream. That
+ * holds only if they fit in memory, but for those before the place where capture resumes, which can
+ * go to a {@link Source.Overflow}.
  */
 final class WalRereader implements Source.Stream {
   private static final long KEPT_BYTES = 16 << 20;
@@ -41,19 +42,17 @@ final class WalRereader implements Source.Stream {
   private final List<TimedLsn> commits = new ArrayList<>();
   private final Lsn resume;
 
+  private final Optional<Source.Overflow> overflow;
+  private long keptBytes;
+  private boolean hasAll;
+  private boolean hasOverflown;
 
+  WalRereader(Source.Stream stream, Lsn from, Lsn resume, Optional<Source.Overflow> overflow) {
+    this.resume = resume;
+    this.overflow = overflow;
 
-private final Optional<Source.Overflow> overflow;
-private long keptBytes;
-private boolean hasAll;
-private boolean hasOverflown;
-
-WalRereader(Source.Stream stream, Lsn from, Lsn resume, Optional<Source.Overflow> overflow) {
-this.resume = resume;
-this.overflow = overflow;
-
-hasAll = resume.covers(from);
-overflow.flatMap(Source.Overflow::router).ifPresent(stream::splitAhead);
+    hasAll = resume.covers(from);
+    overflow.flatMap(Source.Overflow::router).ifPresent(stream::splitAhead);
     this.stream = stream;
     this.from = from;
   }
@@ -137,12 +136,12 @@ overflow.flatMap(Source.Overflow::router).ifPresent(stream::splitAhead);
   private WalEvent readAndKeep() throws IOException, SQLException {
     SourceEvent next = stream.next();
     if (hasAll) {
-kept.add(next);
-keptBytes += HEADER_BYTES + next.sizeBytes();
-}
-if (keptBytes > (hasOverflown ? 0 : KEPT_BYTES) && !makeRoom()) {
-giveUp();
-}
+      kept.add(next);
+      keptBytes += HEADER_BYTES + next.sizeBytes();
+    }
+    if (keptBytes > (hasOverflown ? 0 : KEPT_BYTES) && !makeRoom()) {
+      giveUp();
+    }
     if (next.event() instanceof WalEvent.Keepalive) {
       stream.release(Lsn.ZERO);
     }
@@ -150,32 +149,33 @@ giveUp();
   }
 
   private boolean makeRoom() throws IOException, SQLException {
-while (overflow.isPresent() && !kept.isEmpty() && !isNew(kept.element().event())) {
-hasOverflown = true;
-SourceEvent oldest = kept.remove();
-keptBytes -= HEADER_BYTES + oldest.sizeBytes();
-if (!(oldest.event() instanceof WalEvent.Keepalive) && !overflow.get().take(oldest)) {
-return false;
-}
-}
-return keptBytes <= KEPT_BYTES;
-}
+    while (overflow.isPresent() && !kept.isEmpty() && !isNew(kept.element().event())) {
+      hasOverflown = true;
+      SourceEvent oldest = kept.remove();
+      keptBytes -= HEADER_BYTES + oldest.sizeBytes();
+      if (!(oldest.event() instanceof WalEvent.Keepalive) && !overflow.get().take(oldest)) {
+        return false;
+      }
+    }
+    return keptBytes <= KEPT_BYTES;
+  }
 
-private boolean isNew(WalEvent event) {
-return event instanceof WalEvent.Commit commit ? !resume.covers(commit.commit().lsn())
-: event instanceof WalEvent.Keepalive keepalive && !resume.covers(keepalive.lsn());
-}
+  private boolean isNew(WalEvent event) {
+    return event instanceof WalEvent.Commit commit
+        ? !resume.covers(commit.commit().lsn())
+        : event instanceof WalEvent.Keepalive keepalive && !resume.covers(keepalive.lsn());
+  }
 
-private void giveUp() throws IOException, SQLException {
-hasAll = false;
-kept.clear();
-keptBytes = 0;
-if (overflow.isPresent()) {
-overflow.get().rollBack();
-}
-}
+  private void giveUp() throws IOException, SQLException {
+    hasAll = false;
+    kept.clear();
+    keptBytes = 0;
+    if (overflow.isPresent()) {
+      overflow.get().rollBack();
+    }
+  }
 
-/** The first of those that {@link #check} has seen after the known one. */
+  /** The first of those that {@link #check} has seen after the known one. */
   List<TimedLsn> takeCommits() {
     List<TimedLsn> taken = List.copyOf(commits);
     commits.clear();
@@ -183,9 +183,9 @@ overflow.get().rollBack();
   }
 
   /** Whether this can serve as the stream from where capture resumes. */
-boolean canGoOn() {
-return hasAll;
-}
+  boolean canGoOn() {
+    return hasAll;
+  }
 
   @Override
   public SourceEvent next() throws IOException, SQLException {
@@ -198,11 +198,12 @@ return hasAll;
   }
 
   @Override
-public void splitAhead(Supplier<Router> router) {
-stream.splitAhead(router);
-}
+  public void splitAhead(Supplier<Router> router) {
+    stream.splitAhead(router);
+  }
 
-@Override public void release(Lsn lsn) throws IOException, SQLException {
+  @Override
+  public void release(Lsn lsn) throws IOException, SQLException {
     stream.release(lsn);
   }
 }

@@ -1,27 +1,27 @@
 package tidemark.node.role.capture;
 
-import java.util.function.Supplier;
-import tidemark.core.routing.Router;
-import java.io.InterruptedIOException;
-import tidemark.core.handover.StreamSplice;
-import tidemark.core.source.SourceEncoding;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.WalReleasePolicy;
+import tidemark.core.handover.StreamSplice;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
+import tidemark.core.routing.Router;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.source.LargeValueSplitter;
 import tidemark.core.source.RowLimits;
 import tidemark.core.source.RowTranscoder;
+import tidemark.core.source.SourceEncoding;
 import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.node.RateLimitedLog;
@@ -65,12 +65,10 @@ final class SourceReader {
   private int pollsHeld;
   private long rowsFed;
   private Source.Watch watch;
-private WalReleasePolicy walRelease;
+  private WalReleasePolicy walRelease;
 
-/** Empty until it has passed its check. */
-private Optional<Source.Stream> admitted = Optional.empty();
-
-
+  /** Empty until it has passed its check. */
+  private Optional<Source.Stream> admitted = Optional.empty();
 
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
@@ -98,12 +96,12 @@ private Optional<Source.Stream> admitted = Optional.empty();
     attempt.spawnWithRetry(
         new Retry("recording the source's last commit"), unused -> divergenceCheck.keepRecording());
     watch = source.watch(attempt, setup.slot());
-walRelease = new WalReleasePolicy(queuesAreRedundant);
+    walRelease = new WalReleasePolicy(queuesAreRedundant);
     attempt.spawnWithRetry(
         new Retry("source", notes::obstacle),
         connection -> {
           Source.Stream stream = connect(connection);
-admitted = Optional.of(stream);
+          admitted = Optional.of(stream);
           LOG.info(
               "following the source's WAL from {} on {} channels",
               captureLoop.read(),
@@ -127,66 +125,71 @@ admitted = Optional.of(stream);
   }
 
   private Source.Stream connect(Scope connection) throws Exception {
-Overflow overflow = new Overflow();
-try {
+    Overflow overflow = new Overflow();
+    try {
       Source.Wal wal = source.wal(connection, setup.slot());
       poll(); // Its warning may explain why the next step takes long.
-      
+
       transcoder =
           new RowTranscoder(wal.encoding(), at -> RowLimits.largestRowBytes(rowLimits.heapAt(at)));
       wal.overflowTo(overflow);
-divergenceCheck.admit(connection, wal);
-captureLoop.setFloor(wal.readAtMost());
-Source.Stream stream = wal.from(captureLoop.read());
-overflow.router().ifPresent(stream::splitAhead);
-captureLoop.unnoted().noted(wal.notedCommits());
+      divergenceCheck.admit(connection, wal);
+      captureLoop.setFloor(wal.readAtMost());
+      Source.Stream stream = wal.from(captureLoop.read());
+      overflow.router().ifPresent(stream::splitAhead);
+      captureLoop.unnoted().noted(wal.notedCommits());
       overflow.keep();
-return stream; } catch (ConfigException e) {
+      return stream;
+    } catch (ConfigException e) {
       throw e.asRetryable();
     } catch (SQLException e) {
-      throw Database.isUnavailable(e) ? e : new ProblemException(List.of(source.cannotUse(e))); } finally {
-overflow.rollBack();
-} }
+      throw Database.isUnavailable(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
+    } finally {
+      overflow.rollBack();
+    }
+  }
 
-/** Feeds capture what a stream's check has no room for. */
-private final class Overflow implements Source.Overflow {
-/** Turns its commits into rollbacks, since capture has them already. */
-private final StreamSplice splice = new StreamSplice(captureLoop.read());
+  /** Feeds capture what a stream's check has no room for. */
+  private final class Overflow implements Source.Overflow {
+    /** Turns its commits into rollbacks, since capture has them already. */
+    private final StreamSplice splice = new StreamSplice(captureLoop.read());
 
-@Override
-public Optional<Supplier<Router>> router() {
-// Other rows have to be converted before they are split.
-return transcoder.encoding() instanceof SourceEncoding.Utf8 ? Optional.of(captureLoop::router) : Optional.empty();
-}
+    @Override
+    public Optional<Supplier<Router>> router() {
+      // Other rows have to be converted before they are split.
+      return transcoder.encoding() instanceof SourceEncoding.Utf8
+          ? Optional.of(captureLoop::router)
+          : Optional.empty();
+    }
 
-@Override
-public boolean take(SourceEvent event) throws IOException, SQLException {
-try {
-if (feed(splice.pass(event))) {
-return true;
-}
-while (captureLoop.throttle().isPresent() && !captureLoop.isHeldUpByQueues()) {
-Thread.sleep(THROTTLED_MILLIS);
-}
-return !captureLoop.isHeldUpByQueues();
-} catch (InterruptedException e) {
-Thread.currentThread().interrupt();
-throw new InterruptedIOException();
-}
-}
+    @Override
+    public boolean take(SourceEvent event) throws IOException, SQLException {
+      try {
+        if (feed(splice.pass(event))) {
+          return true;
+        }
+        while (captureLoop.throttle().isPresent() && !captureLoop.isHeldUpByQueues()) {
+          Thread.sleep(THROTTLED_MILLIS);
+        }
+        return !captureLoop.isHeldUpByQueues();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+    }
 
-@Override
-public void rollBack() throws IOException, SQLException {
-for (SourceEvent rollback : splice.cut()) {
-take(rollback);
-}
-}
+    @Override
+    public void rollBack() throws IOException, SQLException {
+      for (SourceEvent rollback : splice.cut()) {
+        take(rollback);
+      }
+    }
 
-/** The stream has passed its check, and will end the transactions that it has begun. */
-void keep() {
-splice.cut();
-}
-}
+    /** The stream has passed its check, and will end the transactions that it has begun. */
+    void keep() {
+      splice.cut();
+    }
+  }
 
   /** Returns only at a transaction that cannot be replicated. */
   private Problem follow(Source.Stream stream)
@@ -282,8 +285,7 @@ splice.cut();
     }
   }
 
-  private void waitOutThrottle()
-      throws IOException, SQLException, InterruptedException {
+  private void waitOutThrottle() throws IOException, SQLException, InterruptedException {
     while (captureLoop.obstacle().isEmpty()) {
       Optional<Capture.Throttle> why = captureLoop.throttle();
       if (why.isPresent()) {
@@ -297,8 +299,7 @@ splice.cut();
     }
   }
 
-  private void release()
-      throws IOException, SQLException {
+  private void release() throws IOException, SQLException {
     long now = System.nanoTime();
     if (now - lastReleaseNanos > RELEASE_NANOS && admitted.isPresent()) {
       lastReleaseNanos = now;

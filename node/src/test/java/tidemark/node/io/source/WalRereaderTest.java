@@ -1,25 +1,25 @@
 package tidemark.node.io.source;
 
-import tidemark.core.source.SourceEvent;
-import tidemark.core.routing.Router;
-import tidemark.core.log.Tuple;
-import com.google.common.collect.Iterables;
-import java.util.function.Supplier;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tidemark.core.capture.DigestCheck;
 import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.routing.Router;
 import tidemark.core.source.SourceEncoding;
+import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 
 class WalRereaderTest {
@@ -27,9 +27,12 @@ class WalRereaderTest {
   private static final Lsn START = new Lsn(1);
   private static final int KEEPALIVE_BYTES = 18;
   private static final long EPOCH_2000 = 946_684_800_000_000L;
-private static final int LARGE_ROWS = 20;
-private static final WalEvent LARGE_ROW = new WalEvent.Insert(new WalEvent.Context(7, 0), 1, Tuple.of(List.of(Optional.of("x".repeat(1 << 20)))));
-private static final WalEvent.Commit LARGE_COMMIT = new WalEvent.Commit(7, new TimedLsn(new Lsn(100), 2));
+  private static final int LARGE_ROWS = 20;
+  private static final WalEvent LARGE_ROW =
+      new WalEvent.Insert(
+          new WalEvent.Context(7, 0), 1, Tuple.of(List.of(Optional.of("x".repeat(1 << 20)))));
+  private static final WalEvent.Commit LARGE_COMMIT =
+      new WalEvent.Commit(7, new TimedLsn(new Lsn(100), 2));
 
   /** Keepalives, whose LSNs count up. */
   private static final class Counting implements MessageStream {
@@ -59,86 +62,94 @@ private static final WalEvent.Commit LARGE_COMMIT = new WalEvent.Commit(7, new T
    */
   @Test
   void whatDoesNotFitInMemoryIsReadFromTheSourceAgain() throws Exception {
-    assertThat(rereadUpTo((17 << 20) / KEEPALIVE_BYTES).canGoOn()).isFalse(); }
+    assertThat(rereadUpTo((17 << 20) / KEEPALIVE_BYTES).canGoOn()).isFalse();
+  }
 
-@Test
-void anOpenLargeTransactionOverflowsAndItsCommitIsKept() throws Exception {
-Taker taker = new Taker(Integer.MAX_VALUE);
-WalRereader rereader = rereadLargeTransaction(List.of(), taker);
+  @Test
+  void anOpenLargeTransactionOverflowsAndItsCommitIsKept() throws Exception {
+    Taker taker = new Taker(Integer.MAX_VALUE);
+    WalRereader rereader = rereadLargeTransaction(List.of(), taker);
 
-assertThat(taker.open).hasSize(LARGE_ROWS).containsOnly(LARGE_ROW);
-assertThat(rereader.canGoOn()).isTrue();
-assertThat(rereader.next().event()).isEqualTo(LARGE_COMMIT);
-}
+    assertThat(taker.open).hasSize(LARGE_ROWS).containsOnly(LARGE_ROW);
+    assertThat(rereader.canGoOn()).isTrue();
+    assertThat(rereader.next().event()).isEqualTo(LARGE_COMMIT);
+  }
 
-@Test
-void nothingOverflowsFromBeyondWhereCaptureResumes() throws Exception {
-Taker taker = new Taker(0);
+  @Test
+  void nothingOverflowsFromBeyondWhereCaptureResumes() throws Exception {
+    Taker taker = new Taker(0);
 
-assertThat(rereadLargeTransaction(List.of(new WalEvent.Keepalive(new Lsn(2))), taker).canGoOn()).isFalse();
-assertThat(taker.offered).isZero();
-}
+    assertThat(rereadLargeTransaction(List.of(new WalEvent.Keepalive(new Lsn(2))), taker).canGoOn())
+        .isFalse();
+    assertThat(taker.offered).isZero();
+  }
 
-@Test
-void whatHasOverflownIsRolledBackIfCaptureTakesNoMore() throws Exception {
-Taker taker = new Taker(3);
+  @Test
+  void whatHasOverflownIsRolledBackIfCaptureTakesNoMore() throws Exception {
+    Taker taker = new Taker(3);
 
-assertThat(rereadLargeTransaction(List.of(), taker).canGoOn()).isFalse();
-assertThat(taker.offered).isEqualTo(3);
-assertThat(taker.open).isEmpty();
-}
+    assertThat(rereadLargeTransaction(List.of(), taker).canGoOn()).isFalse();
+    assertThat(taker.offered).isEqualTo(3);
+    assertThat(taker.open).isEmpty();
+  }
 
-private static final class Taker implements Source.Overflow {
-final List<WalEvent> open = new ArrayList<>();
-final int wanted;
-int offered;
+  private static final class Taker implements Source.Overflow {
+    final List<WalEvent> open = new ArrayList<>();
+    final int wanted;
+    int offered;
 
-Taker(int wanted) {
-this.wanted = wanted;
-}
+    Taker(int wanted) {
+      this.wanted = wanted;
+    }
 
-@Override
-public Optional<Supplier<Router>> router() {
-return Optional.empty();
-}
+    @Override
+    public Optional<Supplier<Router>> router() {
+      return Optional.empty();
+    }
 
-@Override
-public boolean take(SourceEvent event) {
-open.add(event.event());
-return ++offered < wanted;
-}
+    @Override
+    public boolean take(SourceEvent event) {
+      open.add(event.event());
+      return ++offered < wanted;
+    }
 
-@Override
-public void rollBack() {
-open.clear();
-}
-}
+    @Override
+    public void rollBack() {
+      open.clear();
+    }
+  }
 
-private static WalRereader rereadLargeTransaction(List<WalEvent> before, Taker taker) throws Exception {
-Iterator<WalEvent> events = Iterables.concat(before, Collections.nCopies(LARGE_ROWS, LARGE_ROW), List.of(LARGE_COMMIT)).iterator();
-Source.Stream stream = new Source.Stream() {
-@Override
-public SourceEvent next() {
-return SourceEvent.of(events.next());
-}
+  private static WalRereader rereadLargeTransaction(List<WalEvent> before, Taker taker)
+      throws Exception {
+    Iterator<WalEvent> events =
+        Iterables.concat(before, Collections.nCopies(LARGE_ROWS, LARGE_ROW), List.of(LARGE_COMMIT))
+            .iterator();
+    Source.Stream stream =
+        new Source.Stream() {
+          @Override
+          public SourceEvent next() {
+            return SourceEvent.of(events.next());
+          }
 
-@Override
-public void release(Lsn released) {}
-};
-return check(new WalRereader(stream, START, START, Optional.of(taker)), LARGE_COMMIT.commit());
-}
+          @Override
+          public void release(Lsn released) {}
+        };
+    return check(new WalRereader(stream, START, START, Optional.of(taker)), LARGE_COMMIT.commit());
+  }
 
   private static WalRereader rereadUpTo(long end) throws Exception {
-Source.Stream stream = new PgOutputStream(new Counting(), new SourceEncoding.Utf8());
-return check(new WalRereader(stream, START, START, Optional.empty()), new TimedLsn(new Lsn(end), 0));
-}
+    Source.Stream stream = new PgOutputStream(new Counting(), new SourceEncoding.Utf8());
+    return check(
+        new WalRereader(stream, START, START, Optional.empty()), new TimedLsn(new Lsn(end), 0));
+  }
 
-private static WalRereader check(WalRereader rereader, TimedLsn queued) throws Exception {
+  private static WalRereader check(WalRereader rereader, TimedLsn queued) throws Exception {
     rereader.check(
         new WalFingerprint(
             Optional.empty(),
             WalFingerprint.KnownCommit.at(START),
-            queued, CommitDigest.NONE,
+            queued,
+            CommitDigest.NONE,
             new WalFingerprint.Copies(
                 START, TimedLsn.ZERO, Lsn.ZERO, Lsn.ZERO, TimedLsn.ZERO, List.of()),
             false),
@@ -181,7 +192,9 @@ private static WalRereader check(WalRereader rereader, TimedLsn queued) throws E
           @Override
           public void release(Lsn released) {}
         };
-    new WalRereader(new PgOutputStream(stream, new SourceEncoding.Utf8()), START, START, Optional.empty()).check(
+    new WalRereader(
+            new PgOutputStream(stream, new SourceEncoding.Utf8()), START, START, Optional.empty())
+        .check(
             new WalFingerprint(
                 Optional.empty(),
                 WalFingerprint.KnownCommit.at(START),
