@@ -26,7 +26,11 @@ def lag(phase: Report) -> str:
         line += f" open99 {phase['batch']['p99_while_open_ms']:.0f}"
     if "following_again_seconds" in phase:
         line += f" again {phase['following_again_seconds']}"
-    return line
+    if "reports" in phase:
+        line += f" reports {json.dumps(phase['reports'])}"
+    if "samples" in phase:
+        line += f" undo {[sample['undo_mb'] for sample in phase['samples']]}"
+    return line + "".join(f" {kind} {pair['view']['mean_ms']}" for kind, pair in phase.get("readers", {}).items())
 
 
 def drain(phase: Report) -> str:
