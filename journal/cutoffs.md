@@ -32,7 +32,12 @@ Installations on the source are named for their attempt, so the application's fu
 
 Only the second was built. `UndoSchedule` keeps the collector's cost in proportion: a table is collected when it has gained a quarter of what it keeps, or has waited a pass for each 10,000 kept rows.
 
-Rows that were written early keep their tags for good, and a tag without a range counts as old. So a range stays while a cut-off lies below its commit, and loses its keys and its unneeded versions.
+The first version stopped there, and the guess that present readers would hardly notice was wrong. With one cut-off and all 500,000 rows changed, a sum of the present took about twice as long, and each
+further day would have added as much. Undo also has no statistics, so at 2 million rows the planner took one key for 10,000 of them. `LargeUndo` therefore analyzes such a table, and indexes `_tm_to`
+until the last cut-off is gone. The sum then reads no row of undo. A further condition in the view, which let that index judge tags too, made scans slower (432 ms against 303, one sample), so
+the collector writes the commit's LSN into the kept versions instead.
+
+Current rows that were written early keep their tags for good, and a tag without a range counts as old. So a range stays while a cut-off lies below its commit, and loses its keys and its unneeded versions.
 Forgetting it is the planted bug `CUTOFFS_KEEP_NO_TAGS`.
 
 ## Readers
@@ -48,3 +53,15 @@ The gate reads a head's every 2 s, well within the shards' retention of 10 s.
 
 **Policies that read tables.** At a cut-off such a policy finds yesterday's list of staff. The first design refused that in the table's own guard. But a statement can call `set_config` as it runs, and so have
 the guard and the rows at the present and the list in the past. So the check is where a cut-off is looked up, and goes by the views that the transaction has locked.
+
+## What it costs
+
+Processor time of the servers' backends in microseconds, PostgreSQL 15, on a busy machine, before `LargeUndo`. All 500,000 rows had changed since the cut-off, which is the most that any age can bring.
+
+| | Look-up | Prepared look-up | Sum |
+|---|---|---|---|
+| One server, no cut-off (two runs) | 535, 527 | 242, 250 | 95,000, 60,000 |
+| The present, beside the cut-off | 422, 545 | 186, 250 | 117,000, 155,000 |
+| At the cut-off | 443, 491 | 300, 296 | 132,000, 154,000 |
+| A head and two shards: the present (one run) | 1,021 | 941 | 144,000 |
+| At the cut-off | 1,507 | 1,473 | 217,000 |

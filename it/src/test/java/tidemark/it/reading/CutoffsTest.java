@@ -65,6 +65,9 @@ class CutoffsTest {
         replication.run().restart();
         // One version of each account for Monday, and of eight for Tuesday.
         awaitUndo(running, ACCOUNTS + 8);
+        for (Database copy : running.copies()) {
+          replication.awaitRows(copy, "SELECT FROM %s WHERE _tm_to >= 1::int8 << 62".formatted(undoTable(copy, "accounts")));
+        }
 
         try (Connection reader = replication.replica().connect()) {
           assertThat(answer(reader, "PREPARE books AS " + BOOKS)).isEmpty();
@@ -97,7 +100,7 @@ class CutoffsTest {
         awaitUndo(running, 0);
         running
             .copies()
-            .forEach(copy -> replication.awaitRows(copy, "TABLE tidemark_data.tag_range"));
+            .forEach(copy -> replication.awaitRows(copy, "SELECT state FROM tidemark_data.tag_range UNION SELECT relname FROM pg_class WHERE relname ^@ '_tm_kept'"));
       }
     }
   }

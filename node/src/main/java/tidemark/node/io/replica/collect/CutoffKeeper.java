@@ -37,6 +37,7 @@ public final class CutoffKeeper {
   private final CutoffTable table;
   private final CutoffPolicy policy;
   private final Pins pins;
+  private final LargeUndo largeUndo;
 
   /** By the name of the undo table. */
   private final Map<String, List<Share>> shares = new HashMap<>();
@@ -50,6 +51,7 @@ public final class CutoffKeeper {
     this.policy = policy;
     this.pins = pins;
     table = new CutoffTable(session);
+    largeUndo = new LargeUndo(session);
   }
 
   /**
@@ -129,6 +131,8 @@ public final class CutoffKeeper {
         session.list(
             query,
             row -> new Share(kept.lsns().get(row.getInt(1) - 1), row.getLong(2), row.getLong(3))));
+    boolean lasts = cutoffs.stream().anyMatch(each -> !each.isPin() && !each.isLost());
+    largeUndo.tend(layout, keptRows(layout.name("undo")), lasts);
   }
 
   /** For an undo table that is gone. */
@@ -137,7 +141,7 @@ public final class CutoffKeeper {
   }
 
   /** Ends a pass. Of several cut-offs at one LSN, the one that lasts longest gets the size. */
-  public void storeSizes() throws SQLException {
+  public void endPass() throws SQLException {
     Map<Lsn, Long> bytes = new HashMap<>();
     shares.values().forEach(all -> all.forEach(it -> bytes.merge(it.lsn(), it.bytes(), Long::sum)));
     for (Cutoff each : cutoffs) {
@@ -145,6 +149,9 @@ public final class CutoffKeeper {
       if (own != each.bytes()) {
         table.setBytes(each, own);
       }
+    }
+    if (kept.isEmpty()) {
+      largeUndo.dropIndexes();
     }
   }
 }

@@ -211,7 +211,7 @@ public final class OldVersionCollector {
       collectUndo(layouts.get(table), bound, removable.getOrDefault(table, ANY_VERSION));
     }
     try {
-      cutoffs.storeSizes();
+      cutoffs.endPass();
     } catch (SQLException e) {
       rethrowUnlessLocked(e);
     }

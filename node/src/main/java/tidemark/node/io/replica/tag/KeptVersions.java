@@ -29,7 +29,7 @@ public record KeptVersions(Table table, KeptLsns kept) {
         .collect(Collectors.joining(",", "width_bucket(" + asLsn(bound) + ", '{", "}'::int8[])"));
   }
 
-  private String asLsn(String bound) {
+  String asLsn(String bound) {
     String tags =
         "FROM tidemark_data.tag_bounds WHERE '%d' = ANY (relations) ORDER BY bound, lsn"
             .formatted(table.id());

@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.tag;
 
+import java.util.LinkedHashSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +27,13 @@ public final class TagCollector {
 
   private record Range(long firstTag, Lsn commit) {}
 
+  /** A pass takes about a second for so many. */
+  private static final int STAMPED_IN_A_PASS = 100_000;
+
   private final Session session;
+
+  /** The tables whose undo may keep versions that have ended with the tag of a range that stays. */
+  private final Set<Integer> unstamped = new LinkedHashSet<>();
 
   /**
    * The ranges that stay for cut-offs, each with the LSNs below its commit when it was collected.
@@ -55,7 +62,7 @@ public final class TagCollector {
         each ->
             !floor.covers(each.commit()) || kept.below(each.commit()).equals(staying.get(each)));
     if (ranges.isEmpty()) {
-      return List.of();
+      return stampSome(catalog, floor);
     }
 
     List<String> changed = new ArrayList<>();
@@ -73,6 +80,9 @@ public final class TagCollector {
                   Sql.literal(tags.getValue()),
                   new KeptVersions(table.get(), kept).isUnneeded()));
       changed.add(layout.name("undo"));
+      if (!kept.isEmpty()) {
+        unstamped.add(tags.getKey());
+      }
     }
 
     ranges.forEach(each -> staying.put(each, kept.below(each.commit())));
@@ -88,6 +98,29 @@ public final class TagCollector {
         firstTags(ranges.stream().filter(each -> !staying.containsKey(each))));
     session.execute("VACUUM (SKIP_LOCKED) tidemark_data.tag_range");
     return changed;
+  }
+
+  /** Gives kept versions the LSN at which they ended, since an index cannot judge a tag. */
+  private List<String> stampSome(Catalog catalog, Lsn floor) throws SQLException {
+    unstamped.removeIf(id -> catalog.table(id).isEmpty());
+    if (unstamped.isEmpty()) {
+      return List.of();
+    }
+    TableLayout layout = new TableLayout(catalog.table(unstamped.iterator().next()).orElseThrow());
+    KeptVersions versions = new KeptVersions(layout.table(), KeptLsns.NONE);
+    long stamped =
+        session.number(
+            """
+            WITH stamped AS (
+              UPDATE %1$s SET _tm_to = %2$s
+              WHERE ctid = ANY (ARRAY(SELECT ctid FROM %1$s WHERE _tm_to >= %3$d AND %4$s LIMIT %5$d)) RETURNING 1)
+            SELECT count(*) FROM stamped
+            """
+                .formatted(layout.undo(), versions.asLsn("_tm_to"), TagRange.LOWEST_TAG, versions.endedBy(floor), STAMPED_IN_A_PASS));
+    if (stamped < STAMPED_IN_A_PASS) {
+      unstamped.remove(layout.table().id());
+    }
+    return List.of(layout.name("undo"));
   }
 
   private static long[] firstTags(Stream<Range> ranges) {
