@@ -54,6 +54,9 @@ The gate reads a head's every 2 s, well within the shards' retention of 10 s.
 **Policies that read tables.** At a cut-off such a policy finds yesterday's list of staff. The first design refused that in the table's own guard. But a statement can call `set_config` as it runs, and so have
 the guard and the rows at the present and the list in the past. So the check is where a cut-off is looked up, and goes by the views that the transaction has locked.
 
+**Views and functions that were replaced.** An old snapshot on the source uses today's, and the first version did so too. But then the closed books change with a deployment. Comparing definitions
+where they are made would miss all that a spare head had not followed. So the source says which reports replace code, each copy adds those objects to its cut-offs, and a statement that uses one is refused.
+
 ## What it costs
 
 Processor time of the servers' backends in microseconds, PostgreSQL 15, on a busy machine, before `LargeUndo`. All 500,000 rows had changed since the cut-off, which is the most that any age can bring.

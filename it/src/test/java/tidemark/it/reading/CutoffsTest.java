@@ -33,7 +33,11 @@ class CutoffsTest {
       CREATE TABLE accounts (id int PRIMARY KEY, balance int8, note text);
       INSERT INTO accounts SELECT id, id, repeat('n', 200) FROM generate_series(1, %d) id;
       CREATE TABLE log (id int); INSERT INTO log VALUES (1), (1), (2);
-      CREATE TABLE altered (id int PRIMARY KEY)
+      CREATE TABLE altered (id int PRIMARY KEY);
+      CREATE FUNCTION rate() RETURNS int LANGUAGE sql AS 'SELECT 1';
+      CREATE FUNCTION fee(int8) RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN $1 * rate(); END';
+      CREATE VIEW fees AS SELECT fee(balance) FROM accounts; CREATE VIEW richest AS SELECT max(id) FROM accounts;
+      CREATE VIEW replaced AS SELECT max(id) FROM accounts
       """
           .formatted(ACCOUNTS);
   private static final String BOOKS =
@@ -59,7 +63,9 @@ class CutoffsTest {
             "SELECT tidemark_cutoff.drop('undone')",
             "BEGIN; SAVEPOINT s; SELECT tidemark_cutoff.create('monday'); ROLLBACK TO s; TRUNCATE log; COMMIT",
             "UPDATE accounts SET id = -id WHERE id < 99",
-            "ALTER TABLE altered ADD more int");
+            "ALTER TABLE altered ADD more int; GRANT SELECT ON richest TO PUBLIC",
+ "CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+ "CREATE OR REPLACE VIEW replaced AS SELECT min(id) AS max FROM accounts");
         replication.catchUp();
         replication.run().kill();
         replication.run().restart();
@@ -80,7 +86,11 @@ class CutoffsTest {
                       reader,
                       "SELECT name FROM tidemark.cutoffs WHERE lsn = tidemark.consistent_lsn()"))
               .isEqualTo("tuesday");
-          assertThat(answer(reader, "TABLE altered")).isEqualTo("55000");
+          assertThat(answer(reader, "TABLE richest")).isEqualTo(Integer.toString(ACCOUNTS));
+          for (String query : List.of("TABLE altered", "TABLE replaced", "TABLE fees", "SELECT Fee(id) FROM log")) {
+            assertThat(answer(reader, query)).as(query).isEqualTo("55000");
+          }
+          assertThat(answer(reader, "SET tidemark.allow_new_definitions = on; TABLE replaced")).isEqualTo("1");
           assertThat(answer(reader, "SET tidemark.as_of = undone; " + BOOKS)).isEqualTo("42704");
         }
         replication.awaitRows(

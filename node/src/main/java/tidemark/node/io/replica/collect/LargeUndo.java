@@ -23,8 +23,6 @@ final class LargeUndo {
   /** By the table's id, how many versions it kept when its undo was last analyzed. */
   private final Map<Integer, Long> analyzedAt = new HashMap<>();
 
-  private boolean mayHaveIndexes = true;
-
   LargeUndo(Session session) {
     this.session = session;
   }
@@ -38,7 +36,6 @@ final class LargeUndo {
       analyzedAt.put(table.id(), keptRows);
     }
     if (lasts && keptRows >= INDEXED_FROM_ROWS) {
-      mayHaveIndexes = true;
       session.call(
           "INSERT INTO tidemark_data.pending_indexes SELECT ?, name, true, 'btree (_tm_to)' FROM CAST(? AS text) name"
               + " WHERE to_regclass('tidemark_data.' || name) IS NULL ON CONFLICT DO NOTHING",
@@ -50,19 +47,13 @@ final class LargeUndo {
   /** Call this while there is no cut-off. Every replaced row costs an entry in such an index. */
   void dropIndexes() throws SQLException {
     analyzedAt.clear();
-    if (mayHaveIndexes) {
-      session.call("DELETE FROM tidemark_data.pending_indexes WHERE name ^@ ?", PREFIX);
-      Optional<String> index =
-          session.first(
-              "SELECT oid::regclass FROM pg_class"
-                  + " WHERE relname ^@ ? AND relkind = 'i' AND relnamespace = 'tidemark_data'::regnamespace"
-                  + " ORDER BY random() LIMIT 1",
-              row -> row.getString(1),
-              PREFIX);
-      mayHaveIndexes = index.isPresent();
-      if (index.isPresent()) {
-        session.execute("DROP INDEX CONCURRENTLY IF EXISTS " + index.get());
-      }
+    session.call("DELETE FROM tidemark_data.pending_indexes WHERE name ^@ ?", PREFIX);
+    // One in a pass, since it waits for that table's readers.
+    for (String index :
+        session.texts(
+            "SELECT oid::regclass FROM pg_class WHERE relname ~ '^" + PREFIX
+                + "' AND relkind = 'i' AND relnamespace = 'tidemark_data'::regnamespace ORDER BY random() LIMIT 1")) {
+      session.execute("DROP INDEX CONCURRENTLY IF EXISTS " + index);
     }
   }
 }

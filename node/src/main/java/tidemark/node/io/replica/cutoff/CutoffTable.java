@@ -23,6 +23,7 @@ public record CutoffTable(Session session) {
 
   public static String installScript(boolean onHead) {
     return Sql.load(CutoffTable.class, onHead ? "cutoffs-on-head.sql" : "cutoffs.sql")
+        + Sql.load(CutoffTable.class, "replaced-code.sql")
         + Sql.template(
             CutoffTable.class, "as-of.sql", Map.of("has_indirect_policy", HAS_INDIRECT_POLICY));
   }
@@ -48,6 +49,17 @@ public record CutoffTable(Session session) {
           commit.bits(),
           change.createdMicros(),
           change.expiresMicros());
+    }
+  }
+
+  /** Runs at the report's barrier. A pin goes on with the new definitions, as a snapshot does. */
+  public void apply(SchemaChange.Redefined report, Lsn commit) throws SQLException {
+    if (report.replacesCode()) {
+      session.call(
+          "UPDATE tidemark_data.cutoff SET changed = ARRAY(SELECT DISTINCT unnest(changed || ?::int4[]))"
+              + " WHERE lsn < ? AND expires_at IS NOT NULL",
+          report.objects().stream().mapToInt(Integer::intValue).toArray(),
+          commit.bits());
     }
   }
 

@@ -36,6 +36,13 @@ BEGIN
     HINT = 'Use a later cut-off. "tidemark export --as-of" keeps a state across a migration.';
 END $$;
 
+-- The relations that this transaction has locked. A parallel worker goes by its leader's.
+CREATE FUNCTION tidemark_data.locked_by_reader() RETURNS SETOF oid LANGUAGE plpgsql STABLE PARALLEL SAFE ROWS 10 AS $$
+BEGIN
+  RETURN QUERY SELECT relation FROM pg_locks
+  WHERE pid = (SELECT coalesce(leader_pid, pid) FROM pg_stat_get_activity(pg_backend_pid())) AND relation >= 16384;
+END $$;
+
 -- The tables with a policy that has a subquery, or calls a function outside pg_catalog.
 CREATE INDEX followed_with_indirect_policy ON tidemark_data.followed (object) WHERE {has_indirect_policy};
 
@@ -52,15 +59,14 @@ END $$;
 -- At a cut-off, a policy would find yesterday's rights in the tables that it reads. A statement can change the setting
 -- as it runs, so this is checked wherever a cut-off is read, by what the transaction has locked.
 CREATE FUNCTION tidemark.require_direct_policies(reader name) RETURNS boolean
-  LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET enable_seqscan = off AS $$
+  LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   refused text;
 BEGIN
   IF NOT EXISTS (SELECT FROM tidemark_data.followed WHERE {has_indirect_policy}) THEN
     RETURN true;
   END IF;
-  WITH locked AS MATERIALIZED (
-    SELECT relation FROM pg_locks WHERE pid = (SELECT coalesce(leader_pid, pid) FROM pg_stat_get_activity(pg_backend_pid())))
+  WITH locked AS MATERIALIZED (SELECT tidemark_data.locked_by_reader())
   SELECT limits ->> 'table' INTO refused FROM tidemark_data.followed f
   WHERE {has_indirect_policy} AND CASE
     WHEN relation IN (TABLE locked) AND EXISTS (

@@ -27,6 +27,9 @@ BEGIN
       set_config('tidemark.cutoff_changed', coalesce(answer.changed, '{}')::text, true),
       set_config('tidemark.cutoff_question', question, true);
   END IF;
+  IF current_setting('tidemark.cutoff_changed') <> '{}' THEN
+    PERFORM tidemark_data.require_code_of_cutoff(current_setting('tidemark.cutoff_changed')::int4[]);
+  END IF;
   RETURN least(current_setting('tidemark.cutoff_lsn')::int8, consistent);
 END $$;
 

@@ -1,5 +1,5 @@
 -- The cut-offs and pins of a copy; see Cutoff. Unless one is "lost", undo has every version that was current at its LSN.
--- A pin does not expire. "changed" lists the relations that have had a schema change since.
+-- A pin does not expire. "changed" lists the relations and routines that have changed since.
 -- "schema" is a SchemaAtLsn, which the collector adds.
 CREATE TABLE tidemark_data.cutoff (
   name text, lsn int8, created_at timestamptz NOT NULL, expires_at timestamptz,
@@ -46,11 +46,14 @@ CREATE FUNCTION tidemark.find_cutoff(wanted text, consistent int8) RETURNS int8
 DECLARE
   at int8;
   loss text;
+  objects int4[];
 BEGIN
-  SELECT lsn, coalesce(lost, CASE WHEN expires_at <= now() THEN 'expired' END) INTO at, loss FROM tidemark_data.cutoff
-  WHERE name = wanted AND lsn <= consistent AND consistent < ended;
+  SELECT lsn, coalesce(lost, CASE WHEN expires_at <= now() THEN 'expired' END), changed INTO at, loss, objects
+  FROM tidemark_data.cutoff WHERE name = wanted AND lsn <= consistent AND consistent < ended;
   IF NOT FOUND THEN
     SELECT pin INTO at FROM tidemark_data.shard, tidemark_data.lsn_of_pin(wanted) pin WHERE pin BETWEEN collected AND consistent;
+  ELSIF objects <> '{}' THEN
+    PERFORM tidemark_data.require_code_of_cutoff(objects);
   END IF;
   RETURN CASE WHEN at IS NULL OR loss IS NOT NULL THEN tidemark_data.refuse_cutoff(wanted, loss) ELSE at END;
 END $$;

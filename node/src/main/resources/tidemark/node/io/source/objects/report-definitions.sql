@@ -234,6 +234,8 @@ BEGIN
       'Redefined',
       json_build_object(
         'snapshot', _snapshot, 'objects', _batch::int4[], 'with_rest', _with_rest, 'renames', _renames,
+        'replaces_code', $2 ~ '^(CREATE|ALTER) (VIEW|FUNCTION|PROCEDURE|ROUTINE|AGGREGATE)$'
+          OR _renames AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (_batch) AND relkind = 'v'),
         'old_snapshot', current_setting('transaction_isolation') IN ('repeatable read', 'serializable'),
         'complete', NOT _failed, 'body', coalesce(_body, ''),
         'printed', CASE WHEN _body IS NULL THEN '{}' ELSE _printed END));
