@@ -64,15 +64,18 @@ class CutoffsTest {
             "BEGIN; SAVEPOINT s; SELECT tidemark_cutoff.create('monday'); ROLLBACK TO s; TRUNCATE log; COMMIT",
             "UPDATE accounts SET id = -id WHERE id < 99",
             "ALTER TABLE altered ADD more int; GRANT SELECT ON richest TO PUBLIC",
- "CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql AS 'SELECT 2'",
- "CREATE OR REPLACE VIEW replaced AS SELECT min(id) AS max FROM accounts");
+            "CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+            "CREATE OR REPLACE VIEW replaced AS SELECT min(id) AS max FROM accounts");
         replication.catchUp();
         replication.run().kill();
         replication.run().restart();
         // One version of each account for Monday, and of eight for Tuesday.
         awaitUndo(running, ACCOUNTS + 8);
         for (Database copy : running.copies()) {
-          replication.awaitRows(copy, "SELECT FROM %s WHERE _tm_to >= 1::int8 << 62".formatted(undoTable(copy, "accounts")));
+          replication.awaitRows(
+              copy,
+              "SELECT FROM %s WHERE _tm_to >= 1::int8 << 62"
+                  .formatted(undoTable(copy, "accounts")));
         }
 
         try (Connection reader = replication.replica().connect()) {
@@ -87,10 +90,12 @@ class CutoffsTest {
                       "SELECT name FROM tidemark.cutoffs WHERE lsn = tidemark.consistent_lsn()"))
               .isEqualTo("tuesday");
           assertThat(answer(reader, "TABLE richest")).isEqualTo(Integer.toString(ACCOUNTS));
-          for (String query : List.of("TABLE altered", "TABLE replaced", "TABLE fees", "SELECT Fee(id) FROM log")) {
+          for (String query :
+              List.of("TABLE altered", "TABLE replaced", "TABLE fees", "SELECT Fee(id) FROM log")) {
             assertThat(answer(reader, query)).as(query).isEqualTo("55000");
           }
-          assertThat(answer(reader, "SET tidemark.allow_new_definitions = on; TABLE replaced")).isEqualTo("1");
+          assertThat(answer(reader, "SET tidemark.allow_new_definitions = on; TABLE replaced"))
+              .isEqualTo("1");
           assertThat(answer(reader, "SET tidemark.as_of = undone; " + BOOKS)).isEqualTo("42704");
         }
         replication.awaitRows(
@@ -110,7 +115,11 @@ class CutoffsTest {
         awaitUndo(running, 0);
         running
             .copies()
-            .forEach(copy -> replication.awaitRows(copy, "SELECT state FROM tidemark_data.tag_range UNION SELECT relname FROM pg_class WHERE relname ^@ '_tm_kept'"));
+            .forEach(
+                copy ->
+                    replication.awaitRows(
+                        copy,
+                        "SELECT state FROM tidemark_data.tag_range UNION SELECT relname FROM pg_class WHERE relname ^@ '_tm_kept'"));
       }
     }
   }

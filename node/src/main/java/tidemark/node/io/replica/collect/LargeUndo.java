@@ -1,17 +1,17 @@
 package tidemark.node.io.replica.collect;
 
-import tidemark.node.base.postgres.Session;
-import tidemark.node.io.replica.layout.TableLayout;
-import tidemark.core.schema.Table;
 import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.Optional;
-import tidemark.node.base.postgres.Sql;
 import java.util.Map;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.TableLayout;
+
 /**
- * Keeps readers fast beside an undo table that holds many versions for cut-offs. It gets statistics,
- * without which the planner takes a key for a two-hundredth of it. And it gets an index on {@code
- * _tm_to}, by which a scan of a later state passes those versions over.
+ * Keeps readers fast beside an undo table that holds many versions for cut-offs. It gets
+ * statistics, without which the planner takes a key for a two-hundredth of it. And it gets an index
+ * on {@code _tm_to}, by which a scan of a later state passes those versions over.
  */
 final class LargeUndo {
   private static final long ANALYZED_FROM_ROWS = 5000;
@@ -30,8 +30,10 @@ final class LargeUndo {
   /** The index is not worth building for a pin, so it takes a cut-off that {@code lasts}. */
   void tend(TableLayout layout, long keptRows, boolean lasts) throws SQLException {
     Table table = layout.table();
-    if (keptRows >= Math.max(ANALYZED_FROM_ROWS, 2 * analyzedAt.getOrDefault(table.id(), 0L)) && !table.columns().isEmpty()) {
-      // Not the bounds: the planner would then see that the index excludes nothing at the oldest cut-off.
+    if (keptRows >= Math.max(ANALYZED_FROM_ROWS, 2 * analyzedAt.getOrDefault(table.id(), 0L))
+        && !table.columns().isEmpty()) {
+      // Not the bounds: the planner would then see that the index excludes nothing at the oldest
+      // cut-off.
       session.execute("ANALYZE (SKIP_LOCKED) %s (%s)".formatted(layout.undo(), Sql.columns(table)));
       analyzedAt.put(table.id(), keptRows);
     }
@@ -51,7 +53,8 @@ final class LargeUndo {
     // One in a pass, since it waits for that table's readers.
     for (String index :
         session.texts(
-            "SELECT oid::regclass FROM pg_class WHERE relname ~ '^" + PREFIX
+            "SELECT oid::regclass FROM pg_class WHERE relname ~ '^"
+                + PREFIX
                 + "' AND relkind = 'i' AND relnamespace = 'tidemark_data'::regnamespace ORDER BY random() LIMIT 1")) {
       session.execute("DROP INDEX CONCURRENTLY IF EXISTS " + index);
     }

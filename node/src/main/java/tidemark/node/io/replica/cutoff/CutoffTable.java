@@ -18,8 +18,7 @@ public record CutoffTable(Session session) {
    * A condition on a row of {@code followed}. The source prints a user's function with its schema.
    */
   private static final String HAS_INDIRECT_POLICY =
-      "jsonb_path_exists(wanted, '$.policies[*] ? (@.reads_tables == true"
-          + " || @.condition like_regex \"([.][^ .(]+|\\\")[(]\")')";
+      "(wanted ->> 'policies') COLLATE \"C\" ~ '\"reads_tables\": true|([.][^ .(]+|\")[(]'";
 
   public static String installScript(boolean onHead) {
     return Sql.load(CutoffTable.class, onHead ? "cutoffs-on-head.sql" : "cutoffs.sql")

@@ -1,9 +1,9 @@
 package tidemark.node.io.replica.tag;
 
-import java.util.LinkedHashSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,7 +116,12 @@ public final class TagCollector {
               WHERE ctid = ANY (ARRAY(SELECT ctid FROM %1$s WHERE _tm_to >= %3$d AND %4$s LIMIT %5$d)) RETURNING 1)
             SELECT count(*) FROM stamped
             """
-                .formatted(layout.undo(), versions.asLsn("_tm_to"), TagRange.LOWEST_TAG, versions.endedBy(floor), STAMPED_IN_A_PASS));
+                .formatted(
+                    layout.undo(),
+                    versions.asLsn("_tm_to"),
+                    TagRange.LOWEST_TAG,
+                    versions.endedBy(floor),
+                    STAMPED_IN_A_PASS));
     if (stamped < STAMPED_IN_A_PASS) {
       unstamped.remove(layout.table().id());
     }
