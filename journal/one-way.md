@@ -46,8 +46,7 @@ So a digest can only admit a source. One that is missing, or does not come out t
 
 That is one mechanism more, not fewer. The digest cannot replace the note, since WAL is recycled; nor the times, which receipts go by.
 
-**What it costs.** After a crash within a few milliseconds of a commit, capture can take the source for restored if that commit decodes differently the second time: it had written to a table that was then published while it was open, or it rolled back more than 1,024 savepoints at once.
-Values of users' types are left out of the digest, since a renamed label or a new attribute did the same.
+**What it costs.** After a crash within a few milliseconds of a commit, capture can take the source for restored if that commit decodes differently the second time: it was open across the rename of an enum label, or rolled back more than 1,024 savepoints at once.
 If the queues are lost in that crash too, a copy that is away and ahead of all others is kept, and needs an operator. Both are from reading.
 
 ## The physical decoder

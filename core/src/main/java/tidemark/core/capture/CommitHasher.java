@@ -1,21 +1,16 @@
 package tidemark.core.capture;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.TypeOid;
 import tidemark.core.source.WalEvent;
 
 /**
  * Gives each commit a hash of its LSN, its time and its changes. It is the same whichever decoder
  * sends the transaction, and whether or not that is streamed before its commit.
- *
- * <p>Values of users' types are left out. If a label is renamed or an attribute added while their
- * transaction is open, a walsender prints them as its caches decide.
  */
 final class CommitHasher {
   /**
@@ -26,8 +21,6 @@ final class CommitHasher {
 
   /** A multiplier that spreads bits: 2^64 over the golden ratio. */
   private static final long ODD = 0x9E3779B97F4A7C15L;
-
-  private static final BitSet NO_COLUMNS = new BitSet();
 
   /** The hashes of one transaction's changes, added up. */
   private static final class Sums {
@@ -55,10 +48,6 @@ final class CommitHasher {
   }
 
   private final Map<Integer, Sums> open = new HashMap<>();
-
-  /** The columns that are left out, for the tables that have any. */
-  private final Map<Integer, BitSet> unsteady = new HashMap<>();
-
   private final CRC32C checksum = new CRC32C();
   private Lsn last = Lsn.ZERO;
 
@@ -89,20 +78,10 @@ final class CommitHasher {
       add(message.origin(), mix('M', message.content().hashCode()));
     } else if (event instanceof WalEvent.Undecodable row) {
       add(row.context(), mix('X', row.table()));
-    } else if (event instanceof WalEvent.Relation relation) {
-      describe(relation);
     } else if (event instanceof WalEvent.Abort abort) {
       rollBack(abort.context());
     }
     return 0;
-  }
-
-  private void describe(WalEvent.Relation relation) {
-    BitSet columns = new BitSet();
-    for (int i = 0; i < relation.attributes().size(); i++) {
-      columns.set(i, !TypeOid.isBuiltIn(relation.attributes().get(i).typeOid()));
-    }
-    unsteady.compute(relation.table(), (table, earlier) -> columns.isEmpty() ? null : columns);
   }
 
   private void add(WalEvent.Context context, long hash) {
@@ -119,11 +98,10 @@ final class CommitHasher {
 
   private long hash(WalEvent.Row row) {
     checksum.reset();
-    BitSet leftOut = unsteady.getOrDefault(row.table(), NO_COLUMNS);
-    row.row().addTo(checksum, leftOut);
+    row.row().addTo(checksum);
     long kind = row instanceof WalEvent.Insert ? 'I' : 'D';
     if (row instanceof WalEvent.Update update) {
-      update.before().ifPresent(before -> before.addTo(checksum, leftOut));
+      update.before().ifPresent(before -> before.addTo(checksum));
       kind = update.at().bits(); // A sum would not show the order of two updates.
     }
     return mix(kind, checksum.getValue() | ((long) row.table() << Integer.SIZE));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -220,15 +219,8 @@ public final class Tuple {
     out.int16(columns()).bytes(bytes, starts[0], sizeBytes());
   }
 
-  public void addTo(Checksum checksum, BitSet leftOut) {
-    int from = starts[0];
-    for (int gap = leftOut.nextSetBit(0);
-        gap >= 0 && gap < columns();
-        gap = leftOut.nextSetBit(gap + 1)) {
-      checksum.update(bytes, from, starts[gap] - from);
-      from = to(gap);
-    }
-    checksum.update(bytes, from, starts[columns()] - from);
+  public void addTo(Checksum checksum) {
+    checksum.update(bytes, starts[0], sizeBytes());
   }
 
   static void writeValue(byte[] value, ByteWriter out) {

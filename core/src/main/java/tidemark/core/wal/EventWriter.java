@@ -100,7 +100,6 @@ final class EventWriter {
 
   /** Undoes what was streamed of a savepoint, or of the transaction if the IDs are the same. */
   void abort(int xid, int subXid) {
-    described.clear(); // A table's last description may have been of this transaction's DDL.
     send(new WalEvent.Abort(new WalEvent.Context(xid, subXid - xid)));
   }
 

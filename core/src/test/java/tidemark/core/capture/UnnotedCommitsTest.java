@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Frame;
@@ -12,7 +11,6 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.schema.TypeOid;
 import tidemark.core.source.WalEvent;
 
 class UnnotedCommitsTest {
@@ -45,27 +43,6 @@ class UnnotedCommitsTest {
         .isEqualTo(lsn(1));
     assertThat(proven(lsn(1), List.of(row(2, 0, "c"), commit(2), row(3, 0, "b"), commit(3))))
         .isEqualTo(lsn(1));
-  }
-
-  @Test
-  void aLabelThatIsPrintedOtherwiseTheSecondTimeIsNoOtherHistory() {
-    assertThat(hashOfLabelled("1", "open", "x"))
-        .isEqualTo(hashOfLabelled("1", "renamed", "x"))
-        .isNotEqualTo(hashOfLabelled("2", "open", "x"))
-        .isNotEqualTo(hashOfLabelled("1", "open", "y"));
-  }
-
-  private static long hashOfLabelled(String... values) {
-    CommitHasher hasher = new CommitHasher();
-    WalEvent.Context context = new WalEvent.Context(1, 0);
-    List<WalEvent.Attribute> columns =
-        Stream.of(TypeOid.INT4, 20_000, TypeOid.TEXT)
-            .map(type -> new WalEvent.Attribute("of " + type, type, -1))
-            .toList();
-    hasher.observe(new WalEvent.Relation(context, 1, "t", columns));
-    hasher.observe(
-        new WalEvent.Insert(context, 1, Tuple.of(Stream.of(values).map(Optional::of).toList())));
-    return hasher.observe(commit(1));
   }
 
   @Test
