@@ -89,7 +89,7 @@ final class ReplicaReader implements AutoCloseable {
             try {
               answers.put(table, TableContent.read(connection, table));
             } catch (SQLException e) {
-              if (UNKNOWN_NAME.contains(e.getSQLState())) {
+              if (isAbsent(e)) {
                 errors.put(table, e.getMessage());
               } else {
                 requireRetryable(e, table + " at " + lsn);
@@ -127,7 +127,7 @@ final class ReplicaReader implements AutoCloseable {
       return Optional.of(
           new ReplicaRead(lsn, lsn, Map.of(table, content), Set.of(), Map.of(), false));
     } catch (SQLException e) {
-      if (UNKNOWN_NAME.contains(e.getSQLState())) {
+      if (isAbsent(e)) {
         return Optional.of(
             new ReplicaRead(
                 before, queryLsn(), Map.of(), Set.of(), Map.of(table, e.getMessage()), false));
@@ -171,6 +171,13 @@ final class ReplicaReader implements AutoCloseable {
       Wait.sleep(Duration.ofMillis(50));
       return Optional.empty();
     }
+  }
+
+  /** The name of a table that is not replicated may be taken by a view that says so. */
+  private static boolean isAbsent(SQLException e) {
+    return UNKNOWN_NAME.contains(e.getSQLState())
+        || ("0A000".equals(e.getSQLState())
+            && e.getMessage().contains("is not carried to the replica"));
   }
 
   private static void requireRetryable(SQLException e, String what) {
