@@ -130,6 +130,7 @@ final class Trial {
   private Lag lag(Phases phases) {
     warmUp(phases);
     PhaseMeter meter = new PhaseMeter(this::usageByRole);
+    Counts before = source.counts();
     try (LagProbe probe = checker.probeLag(source);
         LagPhaseEvents events = new LagPhaseEvents(phases, servers.bank(), replicator, checker);
         HeavyReports reports = startReports(phases.reports());
@@ -137,7 +138,6 @@ final class Trial {
             phases.company().isPresent()
                 ? new BackgroundActivity(phases, servers, checker, this::usageByRole)
                 : null) {
-      Counts before = source.counts();
       commitP99Ms();
       watch(meter, phases.length());
       Counts after = source.counts();
