@@ -3,7 +3,11 @@
 
   stalls.py FOLDER [HOST...]
 """
-import os, socket, sys, threading, time
+import os
+import socket
+import sys
+import threading
+import time
 
 
 def watch(name, step):
@@ -32,8 +36,13 @@ def pinger(host):
     return ping
 
 
+def sync() -> None:
+    os.pwrite(file, b"x", 0)
+    os.fdatasync(file)
+
+
 file = os.open(sys.argv[1] + "/stalls", os.O_CREAT | os.O_WRONLY)
-steps = {"processor": lambda: None, "disk": lambda: (os.pwrite(file, b"x", 0), os.fdatasync(file))}
+steps = {"processor": lambda: None, "disk": sync}
 steps.update({host: pinger(host) for host in sys.argv[2:]})
 for each in steps.items():
     threading.Thread(target=watch, args=each).start()

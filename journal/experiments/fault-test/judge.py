@@ -121,7 +121,7 @@ class Judge:
         low = before["counts"] if before else [0] * WRITERS
         high = [n + 1 for n in after["counts"]] if after else [math.inf] * WRITERS
         if error["state"] == "42P01" and any(self.source.absent_between(table, low, high)
-                                              for table in error["tables"] if f'"{table}"' in error["message"]):
+                                             for table in error["tables"] if f'"{table}"' in error["message"]):
             return
         # The documents name cases in which a server cannot know a name, and say that tidemark.consistent_lsn() then fails first.
         if error.get("snapshot"):

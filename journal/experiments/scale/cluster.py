@@ -31,7 +31,7 @@ for setting in options.settings:
 copies, size = databases(options.copies), options.copies_per_shard
 print('\n[tls]\ndir = "certs"\n\n[sites.main]')
 print("heads =", json.dumps(databases(options.heads)))
-print("shards =", json.dumps([copies[i : i + size] for i in range(0, len(copies), size)]))
+print("shards =", json.dumps([copies[i:i + size] for i in range(0, len(copies), size)]))
 for host in dict.fromkeys(host for role in ROLES for host in getattr(options, role)):
     print('\n[nodes.%s]\nhost = "%s"\nport = 7100\ndata-dir = "node"' % (host, host))
     print("roles =", json.dumps([role for role in ROLES if host in getattr(options, role)]))
