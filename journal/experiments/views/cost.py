@@ -46,7 +46,8 @@ def main() -> None:
     for server in source, replica:
         server.execute("VACUUM ANALYZE")
     for query in QUERIES:
-        plain, view = map(min, zip(*[(micros(source, *query), micros(replica, *query)) for _ in range(10)]))
+        rounds = [(micros(source, *query), micros(replica, *query)) for _ in range(10)]
+        plain, view = min(each[0] for each in rounds), min(each[1] for each in rounds)
         print(f"{plain:9.1f} {view:9.1f} us {view / plain:5.2f}  {query[0]}{' (kept plan)' * query[2]}", flush=True)
 
 
