@@ -55,6 +55,7 @@ class SchemaChangeTest {
       UNION ALL SELECT relname FROM pg_class WHERE relnamespace = 'tidemark_retired_views'::regnamespace
       UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^_tm_dropped'
       UNION ALL SELECT description FROM pg_description WHERE description ~ '^retired at'
+      UNION ALL SELECT versions::text FROM tidemark_data.retiring
       UNION ALL SELECT 'a staged chunk' FROM tidemark_data.stage
       UNION ALL SELECT 'a fragment' FROM tidemark_data.fragment
       """;

@@ -331,16 +331,17 @@ public final class CatalogVersions {
         session.execute("ROLLBACK"); // The copy has been emptied since the bound was chosen.
         return RetiredObjects.Remaining.NOTHING;
       }
-      session.call("SELECT tidemark_data.finish_retiring(relation) FROM tidemark_data.retiring");
       new LastWholeRows(session).update(retired);
       FormerState former = new FormerState(session);
       if (former.isReplacedAt(retired)) {
         former.forget();
       }
+      List<String> dropped = session.texts("SELECT versions::text FROM tidemark_data.retiring WHERE lsn <= ? AND versions::text ^@ 'tidemark_data.'", retired.bits());
       RetiredObjects.Remaining left =
           RetiredObjects.sweep(
-              session, retired, LockBudget.tablesOnCopy(session), former.keptObjects());
+              session, retired, dropped, LockBudget.tablesOnCopy(session), former.keptObjects());
       if (left == RetiredObjects.Remaining.NOTHING) {
+        session.call("SELECT tidemark_data.finish_retiring(relation) FROM tidemark_data.retiring WHERE lsn <= ?", retired.bits());
         new QuarantineTable(session).forgetEnded(retired);
       }
       session.execute(

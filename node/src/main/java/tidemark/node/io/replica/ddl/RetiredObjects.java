@@ -117,14 +117,16 @@ public record RetiredObjects(Lsn since, long number) {
    * Destroys all that was retired at or below the bound, except what users' own objects still need.
    * The caller holds off barriers.
    *
+   * @param tables the names of storage that is due too, and was left in place
    * @param most how many objects to drop at most; each takes a dozen locks or more
    * @param kept the OIDs of objects that must stay as they are
    */
-  public static Remaining sweep(Session session, Lsn bound, int most, List<Long> kept)
+  public static Remaining sweep(Session session, Lsn bound, List<String> tables, int most, List<Long> kept)
       throws SQLException {
     List<String> drops =
         session.texts(
             Sql.load(RetiredObjects.class, "retired.sql"),
+            tables.toArray(String[]::new),
             bound.bits(),
             kept.stream().mapToLong(Long::longValue).toArray(),
             most);

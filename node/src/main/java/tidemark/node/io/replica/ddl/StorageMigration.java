@@ -214,15 +214,15 @@ final class StorageMigration {
     session.execute(String.join(";\n", all));
   }
 
-  /** If no other storage needs its names, that can wait for the readers of its former parent. */
+  /** If no other storage needs its names, it stays in place for the sweep. */
   private void retire(TableLayout layout, boolean canWait) {
     int id = layout.table().id();
     ReversibleScript moves = canWait ? new ReversibleScript() : steps;
     retired.retire("TABLE", id, List.of(layout.versions(), layout.current(), layout.undo()), moves);
     if (canWait) {
       steps.add(
-          "SELECT tidemark_data.retire_unless_read(%d, '%s', %s)"
-              .formatted(id, layout.versions(), Sql.literal(moves.forward())),
+          "INSERT INTO tidemark_data.retiring VALUES (%d, %s, %d, %s)"
+              .formatted(id, Sql.literal(layout.versions()), retired.since().bits(), Sql.literal(moves.forward())),
           FINISH_RETIRING.formatted(id) + ";\n" + moves.backward());
     }
   }

@@ -106,7 +106,7 @@ public record HeadLayout(
     views.reattachDependents(session);
     views.holdFreedNames(session, earlier, since);
     new FreedColumns(session).cover(takenByTypes, since);
-    RetiredObjects.sweep(session, Lsn.MAX, Integer.MAX_VALUE, List.of());
+    RetiredObjects.sweep(session, Lsn.MAX, List.of(), Integer.MAX_VALUE, List.of());
   }
 
   public ReversibleScript steps(CatalogDiff diff, ReaderViews views, Lsn since) {

@@ -1,4 +1,4 @@
--- Statements that drop the columns, views and schemas that schema changes retired at or below an LSN. Whatever a
+-- Statements that drop the given tables, and what else schema changes retired at or below an LSN. Whatever a
 -- user's own object depends on stays, until a later pass finds it unused. So do the objects with the given OIDs, with
 -- their columns and types.
 SELECT format('SELECT tidemark.safe_drop(%L, %L, %L)', kind, target, nullif(name, ''))
@@ -15,7 +15,9 @@ FROM (
       oid::regclass::text
     FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'v'
     UNION ALL
-    SELECT 3, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::numeric, 'SCHEMA', quote_ident(nspname)
+    SELECT 3, 0, '', 0, 'TABLE', unnest(?::text[])
+    UNION ALL
+    SELECT 4, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::numeric, 'SCHEMA', quote_ident(nspname)
     FROM pg_namespace
     WHERE nspname ~ '^tidemark_retired_\d'
       AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')

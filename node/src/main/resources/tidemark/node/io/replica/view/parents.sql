@@ -31,16 +31,9 @@ BEGIN
   SELECT old, coalesce(min(lsn), tidemark.lsn() + 1) FROM tidemark_data.catalog WHERE NOT shown;
 END $$;
 
--- The storage of dropped tables that readers of a parent still had locked, with the script that retires it.
-CREATE TABLE tidemark_data.retiring (relation int4 NOT NULL, versions regclass NOT NULL, script text NOT NULL);
-
-CREATE FUNCTION tidemark_data.retire_unless_read(id int4, versions text, script text) RETURNS void LANGUAGE plpgsql
-  SET lock_timeout = '5ms' AS $$
-BEGIN
-  EXECUTE script;
-EXCEPTION WHEN lock_not_available THEN
-  INSERT INTO tidemark_data.retiring VALUES (id, versions::regclass, script);
-END $$;
+-- The storage of tables that were dropped at an LSN. It stays in place until it is swept: readers of a parent may have
+-- it locked, and a schema of its own would reset every plan of every session. The script moves it to one, if it has to.
+CREATE TABLE tidemark_data.retiring (relation int4 NOT NULL, versions regclass NOT NULL, lsn int8 NOT NULL, script text NOT NULL);
 
 CREATE FUNCTION tidemark_data.finish_retiring(id int4) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
