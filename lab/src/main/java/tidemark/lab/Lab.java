@@ -16,11 +16,11 @@ public final class Lab {
     System.exit(
         Tidemark.execute(
             arguments,
-            new DemoCommand(),
-            new BenchCommand(),
-            new PlotCommand(),
-            new ScenarioCommand(),
-            new FuzzCommand(),
-            new GeneratorCommand()));
+            DemoCommand.class,
+            BenchCommand.class,
+            PlotCommand.class,
+            ScenarioCommand.class,
+            FuzzCommand.class,
+            GeneratorCommand.class));
   }
 }

@@ -99,7 +99,7 @@ class BenchTest {
   void refusesBadOptionsBeforeStartingAnything() {
     for (String options :
         List.of("--cluster queue,apply", "--peers native", "--postgres 9", "--workload nothing")) {
-      assertThat(Tidemark.execute(("bench " + options).split(" "), new BenchCommand()))
+      assertThat(Tidemark.execute(("bench " + options).split(" "), BenchCommand.class))
           .as(options)
           .isEqualTo(2);
     }

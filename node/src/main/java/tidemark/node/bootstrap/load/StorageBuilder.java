@@ -93,7 +93,11 @@ final class StorageBuilder {
         session -> {
           views().reattachAfterReplacing(session);
           return RetiredObjects.sweep(
-              session, Lsn.MAX, List.of(), Integer.MAX_VALUE, new FormerState(session).keptObjects());
+              session,
+              Lsn.MAX,
+              List.of(),
+              Integer.MAX_VALUE,
+              new FormerState(session).keptObjects());
         });
     loader.execute(TypeBuilder.FINISH + "; " + CatalogVersions.begin(catalog, since));
     String replicator = loader.texts("SELECT id FROM tidemark_data.setup").get(0);

@@ -1,9 +1,11 @@
 package tidemark.node.command.cli;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -21,33 +23,34 @@ import tidemark.node.base.config.ConfigException;
     name = "tidemark",
     versionProvider = VersionProvider.class,
     description = "Replicates a PostgreSQL database over many channels, whole transactions only.",
-    subcommands = {
-      CheckCommand.class,
-      PlanCommand.class,
-      RunCommand.class,
-      NodeCommand.class,
-      StatusCommand.class,
-      WaitCommand.class,
-      PauseCommand.class,
-      ResumeCommand.class,
-      CutoffCommand.class,
-      ExportCommand.class,
-      VerifyCommand.class,
-      ResyncCommand.class,
-      PromoteCommand.class,
-      SwitchoverCommand.class,
-      DestroyCommand.class,
-      CertsCommand.class,
-      GrantsCommand.class,
-      CompletionCommand.class,
-      HelpCommand.class
-    },
     abbreviateSynopsis = true,
     sortOptions = false,
     usageHelpAutoWidth = true,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class Tidemark {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          CheckCommand.class,
+          PlanCommand.class,
+          RunCommand.class,
+          NodeCommand.class,
+          StatusCommand.class,
+          WaitCommand.class,
+          PauseCommand.class,
+          ResumeCommand.class,
+          CutoffCommand.class,
+          ExportCommand.class,
+          VerifyCommand.class,
+          ResyncCommand.class,
+          PromoteCommand.class,
+          SwitchoverCommand.class,
+          DestroyCommand.class,
+          CertsCommand.class,
+          GrantsCommand.class,
+          CompletionCommand.class,
+          HelpCommand.class);
+
   private static final String[] EXAMPLES = {
     "%nExamples:",
     "  tidemark run --source postgresql://db1/bank --replica postgresql://db2/bank",
@@ -67,16 +70,15 @@ public final class Tidemark {
   /**
    * Runs a command and returns its exit code. {@code more} are subcommands beyond the product's.
    */
-  public static int execute(String[] arguments, Object... more) {
+  public static int execute(String[] arguments, Class<?>... more) {
     // Numbers are formatted into SQL and paths too, and some locales have digits of their own.
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
-    if (arguments.length > 0 && Set.of("run", "node").contains(arguments[0])) {
-      WarmUp.storedRecords();
+    String first = arguments.length > 0 ? arguments[0] : "";
+    if (Set.of("run", "node").contains(first)) {
+      WarmUp.node();
     }
     CommandLine line = new CommandLine(new Tidemark());
-    for (Object command : more) {
-      line.addSubcommand(command);
-    }
+    subcommandsFor(first, more).forEach(line::addSubcommand);
     // Not in the annotation, from which the subcommands would inherit it.
     line.getCommandSpec().usageMessage().footer(EXAMPLES);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
@@ -92,6 +94,14 @@ public final class Tidemark {
               return failure instanceof ConfigException ? 2 : 1;
             })
         .execute(PasswordArguments.restore(arguments));
+  }
+
+  /** Building them all takes half a second, which only help and mistakes need. */
+  private static List<Class<?>> subcommandsFor(String name, Class<?>... more) {
+    List<Class<?>> all = Stream.concat(COMMANDS.stream(), Stream.of(more)).toList();
+    List<Class<?>> named =
+        all.stream().filter(each -> each.getAnnotation(Command.class).name().equals(name)).toList();
+    return named.isEmpty() || Set.of("help", "completion").contains(name) ? all : named;
   }
 
   private static int explain(ParameterException mistake) {

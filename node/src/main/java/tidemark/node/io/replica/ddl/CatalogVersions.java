@@ -336,12 +336,17 @@ public final class CatalogVersions {
       if (former.isReplacedAt(retired)) {
         former.forget();
       }
-      List<String> dropped = session.texts("SELECT versions::text FROM tidemark_data.retiring WHERE lsn <= ? AND versions::text ^@ 'tidemark_data.'", retired.bits());
+      List<String> dropped =
+          session.texts(
+              "SELECT versions::text FROM tidemark_data.retiring WHERE lsn <= ? AND versions::text ^@ 'tidemark_data.'",
+              retired.bits());
       RetiredObjects.Remaining left =
           RetiredObjects.sweep(
               session, retired, dropped, LockBudget.tablesOnCopy(session), former.keptObjects());
       if (left == RetiredObjects.Remaining.NOTHING) {
-        session.call("SELECT tidemark_data.finish_retiring(relation) FROM tidemark_data.retiring WHERE lsn <= ?", retired.bits());
+        session.call(
+            "SELECT tidemark_data.finish_retiring(relation) FROM tidemark_data.retiring WHERE lsn <= ?",
+            retired.bits());
         new QuarantineTable(session).forgetEnded(retired);
       }
       session.execute(

@@ -121,7 +121,8 @@ public record RetiredObjects(Lsn since, long number) {
    * @param most how many objects to drop at most; each takes a dozen locks or more
    * @param kept the OIDs of objects that must stay as they are
    */
-  public static Remaining sweep(Session session, Lsn bound, List<String> tables, int most, List<Long> kept)
+  public static Remaining sweep(
+      Session session, Lsn bound, List<String> tables, int most, List<Long> kept)
       throws SQLException {
     List<String> drops =
         session.texts(

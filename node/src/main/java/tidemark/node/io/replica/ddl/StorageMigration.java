@@ -222,7 +222,11 @@ final class StorageMigration {
     if (canWait) {
       steps.add(
           "INSERT INTO tidemark_data.retiring VALUES (%d, %s, %d, %s)"
-              .formatted(id, Sql.literal(layout.versions()), retired.since().bits(), Sql.literal(moves.forward())),
+              .formatted(
+                  id,
+                  Sql.literal(layout.versions()),
+                  retired.since().bits(),
+                  Sql.literal(moves.forward())),
           FINISH_RETIRING.formatted(id) + ";\n" + moves.backward());
     }
   }
