@@ -41,6 +41,9 @@ final class EarlyWriter {
   /** The time that a new capture gets to start, and to send an open transaction again. */
   private static final Duration ORPHAN_GRACE = Duration.ofSeconds(30);
 
+  /** So many slices may be written at once, each on its own connection. Commits wait for all. */
+  private static final int MOST_SLICES_AT_ONCE = 4;
+
   private final int channel;
 
   /** The streams that may have chunks to write, in the order of their turns. */
@@ -69,6 +72,14 @@ final class EarlyWriter {
   /** The current batch may change the ranges, so they cannot be read until it has committed. */
   private boolean changesRanges;
 
+  /** How many slices in a row have left chunks of their stream unwritten. */
+  private int fullSlices;
+
+  /** The stream whose next slice is to be written beside its last ones, and their number. */
+  private OptionalLong overlapping = OptionalLong.empty();
+
+  private int slicesAtOnce;
+
   EarlyWriter(int channel) {
     this.channel = channel;
   }
@@ -77,9 +88,17 @@ final class EarlyWriter {
     return !waiting.isEmpty() || mayRevoke;
   }
 
+  /**
+   * Whether the next batch may be filled before the last has committed. That batch must be left to
+   * {@link #fill}, which then reads back nothing that the last one writes.
+   */
+  boolean overlaps() {
+    return overlapping.isPresent();
+  }
+
   void beginBatch(StoredTags stored) {
     changesRanges = false;
-    if (isStale) {
+    if (isStale && !overlaps()) {
       read(stored);
     }
     mayRevoke |= areOrphansDue(stored);
@@ -229,6 +248,15 @@ final class EarlyWriter {
    * @param unpublished an LSN that the copy has not published
    */
   boolean fill(Batch batch, StagedChanges staged, long maxBytes, Lsn unpublished) {
+    if (overlaps()) {
+      long stream = overlapping.getAsLong();
+      overlapping = OptionalLong.empty();
+      if (!batch.hasSlice()) {
+        write(stream, batch, staged, maxBytes);
+      }
+      return true;
+    }
+    slicesAtOnce = 0;
     // Commits wait for the batch, so it takes the slice of only one channel.
     if (batch.hasSlice() || !staged.tags().keepsCatalog(channel, batch.catalog())) {
       return false;
@@ -269,7 +297,8 @@ final class EarlyWriter {
     List<Change> changes = new ArrayList<>();
     Set<Integer> tables = new TreeSet<>();
     long number = before.chunk();
-    for (long bytes = 0; bytes < maxBytes && changes.size() < FrameItem.Chunk.FULL_CHANGES; ) {
+    boolean isFull = false;
+    for (long bytes = 0; !isFull; ) {
       Optional<StagedChanges.Staged> chunk = staged.nextChunk(channel, stream, number);
       if (chunk.isEmpty()) {
         break;
@@ -290,7 +319,9 @@ final class EarlyWriter {
       changes.addAll(more);
       number = chunk.get().number();
       bytes += chunk.get().encoded().length;
+      isFull = bytes >= maxBytes || changes.size() >= FrameItem.Chunk.FULL_CHANGES;
     }
+    fullSlices = isFull && before.changes() > 0 ? fullSlices + 1 : 0;
     if (number == before.chunk()) {
       return false;
     } else if (roomy.isEmpty()) {
@@ -298,16 +329,25 @@ final class EarlyWriter {
     } else {
       int savepoint =
           changes.stream().mapToInt(Change::savepoint).reduce(before.newestSavepoint(), Math::max);
-      addSlice(roomy.get(), number, savepoint, changes, batch);
+      TagRange longer = addSlice(roomy.get(), number, savepoint, changes, batch);
+      // A revocation may kill a range, which only reading them again would show.
+      if (++slicesAtOnce < MOST_SLICES_AT_ONCE
+          && fullSlices >= slicesAtOnce * staged.tags().slicesBehindForEachConnection()
+          && batch.revocations().isEmpty()) {
+        ranges = ranges.stream().map(each -> each.first() == longer.first() ? longer : each).toList();
+        overlapping = OptionalLong.of(stream);
+      }
     }
     return true;
   }
 
-  private void addSlice(
+  /** Returns the range as it is once the batch has committed. */
+  private TagRange addSlice(
       TagRange range, long chunk, int savepoint, List<Change> changes, Batch batch) {
     TagRange.Slice slice = written(range.stream()).then(range.nextTag(), chunk, savepoint, changes);
     byte[] keys = writeRows(range.stream(), changes, TagRange.asCommit(slice.tag()), batch);
     record(new StoredTags.AddSlice(range, slice, tablesOf(changes), keys), batch);
+ return range.with(slice, tablesOf(changes));
   }
 
   private static Set<Integer> tablesOf(List<Change> changes) {

@@ -52,6 +52,11 @@ public interface StoredTags {
   /** A monotonic clock. */
   long nowNanos();
 
+  /** A channel gets a further connection for each so many slices in a row that leave it behind. */
+  default int slicesBehindForEachConnection() {
+    return 12;
+  }
+
   /** A change to the record. */
   sealed interface Step extends StagedChanges.TagStep {}
 

@@ -1,5 +1,6 @@
 package tidemark.core.apply;
 
+import java.util.TreeSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,6 +89,12 @@ public record TagRange(
   /** Whether its rows will count if that stream commits. */
   boolean isLiveIn(long wanted) {
     return state != State.DEAD && stream == wanted;
+  }
+
+  TagRange with(Slice next, Set<Integer> written) {
+    Set<Integer> all = new TreeSet<>(tables);
+    all.addAll(written);
+    return new TagRange(first, last, stream, state, all, Optional.of(next));
   }
 
   long nextTag() {

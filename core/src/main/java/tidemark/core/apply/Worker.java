@@ -176,7 +176,7 @@ public final class Worker {
 
   /** Whether its next batch writes or revokes rows of a transaction that has not committed. */
   public boolean writesEarlyNext(ApplyLimit applyLimit) {
-    return hasEarlyWork() && (caughtUp || !hasQueuedWork(applyLimit));
+    return hasEarlyWork() && (caughtUp || early.overlaps() || !hasQueuedWork(applyLimit));
   }
 
   private boolean hasEarlyWork() {
@@ -213,6 +213,7 @@ public final class Worker {
     early.beginBatch(staged.tags());
     if (writesEarlyNext(applyLimit) && early.fill(batch, staged, maxBytes, unpublished())) {
       caughtUp = false;
+ mayFillAhead = early.overlaps();
     } else {
       while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
         hasStepped = true;
@@ -241,7 +242,7 @@ public final class Worker {
   }
 
   /**
-   * Whether the last batch filled up in the middle of a staged part, and wrote nothing that the
+   * Whether the last batch filled up in the middle of a stream's chunks, and wrote nothing that the
    * next batch must read back. The next may then be filled at once, and written on another
    * connection if the two {@linkplain Batch#sharesRowsWith share no row}. They still commit in
    * order.

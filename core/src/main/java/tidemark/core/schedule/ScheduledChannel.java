@@ -198,6 +198,11 @@ public class ScheduledChannel<H> {
         .toList();
   }
 
+  /** Such a batch may fail for no fault, since its transaction may have been rolled back. */
+  public final boolean hasPipelinedSlice() {
+    return pipeline.stream().anyMatch(each -> each.batch().hasSlice());
+  }
+
   public final void oldestPipelinedCommitted() {
     committed(pipeline.getFirst().progress());
   }

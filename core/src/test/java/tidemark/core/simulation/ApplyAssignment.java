@@ -398,7 +398,8 @@ final class ApplyAssignment extends Node {
     int tables = transaction.batch.firstCommits().size();
     List<Transaction> earlier = first.pipelined();
     if (turn.channels().size() == 1 && first.mayPipeline() && !hasFailed(earlier)) {
-      first.pipeline(transaction.batch, transaction.steps.get(0).next(), transaction);
+      world.reachIf(transaction.batch.hasSlice(), Rare.SLICES_OVERLAPPED);
+ first.pipeline(transaction.batch, transaction.steps.get(0).next(), transaction);
       scheduler.releaseChannels(turn, tables);
       transaction.onceEnded(() -> releaseConnection(turn));
     } else {

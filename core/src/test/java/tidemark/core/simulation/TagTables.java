@@ -105,6 +105,12 @@ final class TagTables implements StoredTags {
     return clockNanos;
   }
 
+  /** Few, since the transactions are small. */
+  @Override
+  public int slicesBehindForEachConnection() {
+    return 1;
+  }
+
   @Override
   public boolean hidesTags(Table table) {
     return true;

@@ -320,10 +320,10 @@ final class ApplyConnection {
     if (cause instanceof SQLException sql && Database.isUnavailable(sql)) {
       throw sql;
     }
-    turn.channels().forEach(AssignedChannel::failed);
+    boolean isRetriedAlone = turn.channels().get(0).hasPipelinedSlice();
+ turn.channels().forEach(AssignedChannel::failed);
     // With several channels, the one at fault is unknown. A lock wait is reported by watch.
-    if (turn.channels().size() == 1
-        && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
+    if (turn.channels().size() == 1 && !isRetriedAlone && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
       AssignedChannel channel = turn.channels().get(0);
       ChannelProblem.Kind kind =
           cause instanceof SchemaChangeException
