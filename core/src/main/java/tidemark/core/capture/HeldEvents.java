@@ -160,9 +160,7 @@ public final class HeldEvents {
   /** Removes the next event, unless there is none or it has to wait. */
   public Optional<WalEvent> take() {
     while (commits > 0 && awaitsSettling(events.element())) {
-      WalEvent.Keepalive passed = (WalEvent.Keepalive) events.remove(); // The commit says more.
-      bytes -= sizeOf(passed);
-      showsAllDdl &= passed.catalogWrites() == WalEvent.CatalogWrites.NONE;
+      dropped((WalEvent.Keepalive) events.remove()); // The commit says more.
     }
     if (events.isEmpty() || awaitsLook()) {
       return Optional.empty();
@@ -181,6 +179,21 @@ public final class HeldEvents {
       movedSequences.put(moved.sequence(), moved.value());
     }
     return Optional.of(event);
+  }
+
+  /** For when vouching for them would take long. The changes behind them then go on. */
+  public void dropKeepalives() {
+    for (WalEvent event : events) {
+      if (event instanceof WalEvent.Keepalive keepalive) {
+        dropped(keepalive);
+      }
+    }
+    events.removeIf(WalEvent.Keepalive.class::isInstance);
+  }
+
+  private void dropped(WalEvent.Keepalive keepalive) {
+    bytes -= sizeOf(keepalive);
+    showsAllDdl &= keepalive.catalogWrites() == WalEvent.CatalogWrites.NONE;
   }
 
   private static boolean mayHaveDdl(WalEvent.Commit commit) {

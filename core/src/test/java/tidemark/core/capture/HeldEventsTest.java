@@ -189,6 +189,20 @@ class HeldEventsTest {
   }
 
   @Test
+  void droppedKeepalivesLetChangesPassButNoCommit() {
+    held.add(new WalEvent.Keepalive(new Lsn(150)));
+    held.add(change(2));
+    held.add(new WalEvent.Keepalive(new Lsn(160)));
+    assertThat(held.take()).isEmpty();
+
+    held.dropKeepalives();
+    assertThat(held.take()).contains(change(2));
+    assertThat(held.isEmpty()).isTrue();
+    held.add(commit(2, 200));
+    assertThat(held.take()).isEmpty();
+  }
+
+  @Test
   void aKeepaliveHoldsUpNoCommit() {
     held.add(new WalEvent.Keepalive(new Lsn(150)));
     held.add(commit(2, 200));

@@ -192,6 +192,10 @@ final class CaptureLoop {
     return capture.router();
   }
 
+  synchronized void dropKeepalives() {
+    held.dropKeepalives();
+  }
+
   UnnotedCommits unnoted() {
     return capture.unnoted();
   }

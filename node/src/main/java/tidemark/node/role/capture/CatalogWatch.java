@@ -327,6 +327,10 @@ final class CatalogWatch {
       ddl = compare(probe, catalog, versions);
     }
     Optional<Set<Report>> reported = reportsFor(probe, ddl);
+    if (reported.isEmpty() && awaited.isEmpty()) {
+      captureLoop.dropKeepalives(); // None is worth a search of the backlog.
+ return Optional.of(Lsn.ZERO);
+    }
     harmlessDrops = reported.map(ddl::harmlessDrops).orElse(harmlessDrops);
     // Without its publications, the replica is to stay as it is at the last LSN that had them.
     List<SchemaChange> changes =
@@ -442,7 +446,7 @@ final class CatalogWatch {
                       .filter(it -> it.catalogWrites().isExact() && it.altered().isEmpty())
                       .isPresent()
                   && probe.isIntact();
-          return leftToDecoder ? Optional.empty() : scan(probe, end);
+          return leftToDecoder || awaited.isEmpty() ? Optional.empty() : scan(probe, end);
         }
       }
     }
