@@ -334,7 +334,8 @@ final class EarlyWriter {
       if (++slicesAtOnce < MOST_SLICES_AT_ONCE
           && fullSlices >= slicesAtOnce * staged.tags().slicesBehindForEachConnection()
           && batch.revocations().isEmpty()) {
-        ranges = ranges.stream().map(each -> each.first() == longer.first() ? longer : each).toList();
+        ranges =
+            ranges.stream().map(each -> each.first() == longer.first() ? longer : each).toList();
         overlapping = OptionalLong.of(stream);
       }
     }
@@ -347,7 +348,7 @@ final class EarlyWriter {
     TagRange.Slice slice = written(range.stream()).then(range.nextTag(), chunk, savepoint, changes);
     byte[] keys = writeRows(range.stream(), changes, TagRange.asCommit(slice.tag()), batch);
     record(new StoredTags.AddSlice(range, slice, tablesOf(changes), keys), batch);
- return range.with(slice, tablesOf(changes));
+    return range.with(slice, tablesOf(changes));
   }
 
   private static Set<Integer> tablesOf(List<Change> changes) {

@@ -1,9 +1,9 @@
 package tidemark.core.apply;
 
-import java.util.TreeSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 

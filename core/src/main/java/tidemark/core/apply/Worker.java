@@ -213,7 +213,7 @@ public final class Worker {
     early.beginBatch(staged.tags());
     if (writesEarlyNext(applyLimit) && early.fill(batch, staged, maxBytes, unpublished())) {
       caughtUp = false;
- mayFillAhead = early.overlaps();
+      mayFillAhead = early.overlaps();
     } else {
       while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
         hasStepped = true;

@@ -399,7 +399,7 @@ final class ApplyAssignment extends Node {
     List<Transaction> earlier = first.pipelined();
     if (turn.channels().size() == 1 && first.mayPipeline() && !hasFailed(earlier)) {
       world.reachIf(transaction.batch.hasSlice(), Rare.SLICES_OVERLAPPED);
- first.pipeline(transaction.batch, transaction.steps.get(0).next(), transaction);
+      first.pipeline(transaction.batch, transaction.steps.get(0).next(), transaction);
       scheduler.releaseChannels(turn, tables);
       transaction.onceEnded(() -> releaseConnection(turn));
     } else {

@@ -321,9 +321,11 @@ final class ApplyConnection {
       throw sql;
     }
     boolean isRetriedAlone = turn.channels().get(0).hasPipelinedSlice();
- turn.channels().forEach(AssignedChannel::failed);
+    turn.channels().forEach(AssignedChannel::failed);
     // With several channels, the one at fault is unknown. A lock wait is reported by watch.
-    if (turn.channels().size() == 1 && !isRetriedAlone && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
+    if (turn.channels().size() == 1
+        && !isRetriedAlone
+        && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
       AssignedChannel channel = turn.channels().get(0);
       ChannelProblem.Kind kind =
           cause instanceof SchemaChangeException

@@ -329,7 +329,7 @@ final class CatalogWatch {
     Optional<Set<Report>> reported = reportsFor(probe, ddl);
     if (reported.isEmpty() && awaited.isEmpty()) {
       captureLoop.dropKeepalives(); // None is worth a search of the backlog.
- return Optional.of(Lsn.ZERO);
+      return Optional.of(Lsn.ZERO);
     }
     harmlessDrops = reported.map(ddl::harmlessDrops).orElse(harmlessDrops);
     // Without its publications, the replica is to stay as it is at the last LSN that had them.
