@@ -90,6 +90,7 @@ class PartitionsTest {
               + " ALTER TABLE postings ATTACH PARTITION feb FOR VALUES FROM ('2029-01-01') TO (MAXVALUE)",
           "62");
       assertThat(scanned(replication, "day > '2028-01-01'")).containsExactly("feb", "rest");
+      refusesAnOlderSnapshotOnlyANewColumn(replication);
       getTheSourcesIndexesAndDeclaredOnes(replication);
     }
   }
@@ -118,6 +119,23 @@ class PartitionsTest {
       assertThat(answer(report, TOTAL + " WHERE day < '2027-03-01'")).isEqualTo("30");
       assertThat(answer(report, TOTAL)).isEqualTo("40001");
     }
+  }
+
+  private static void refusesAnOlderSnapshotOnlyANewColumn(Replication replication)
+      throws SQLException {
+    try (Connection connection = replication.replica().connect();
+        Statement report = connection.createStatement()) {
+      report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT; SAVEPOINT before");
+      change(replication, "ALTER TABLE postings ADD memo varchar(9) DEFAULT 'x'; UPDATE feb SET amount = 17", "63");
+      for (String query : List.of("TABLE feb", "SELECT 1 FROM postings WHERE memo = 'none'")) {
+        assertThat(answer(report, TOTAL)).isEqualTo("62");
+        assertThat(answer(report, "SELECT amount FROM feb")).isEqualTo("16");
+        assertThat(answer(report, query)).as(query).isEqualTo("40001");
+        report.execute("ROLLBACK TO before");
+      }
+    }
+    change(replication, "UPDATE feb SET amount = 16", "62");
+    assertThat(scanned(replication, "memo = 'x' AND day > '2028-01-01'")).containsExactly("feb", "rest");
   }
 
   private static void getTheSourcesIndexesAndDeclaredOnes(Replication replication) {

@@ -175,7 +175,7 @@ final class StorageMigration {
       FreedColumns.Earlier earlier = views.reclaimFreedNames(session);
       views.freeNames(session);
       IntFunction<Lsn> since = id -> lastChanges.getOrDefault(id, retired.since());
-      views.noteAttachments(session, since);
+      views.keepEarlierLsns(session, since);
       session.execute(String.join(";\n", views.create(since, "")));
       views.reattachDependents(session);
       if (holdsNames) {

@@ -47,7 +47,8 @@ record ParentView(ParentTable parent, Catalog catalog, Attachments attached) {
             .view(
                 Sql.name(parent.schema()),
                 Sql.name(parent),
-                names.stream().map(Sql::name).collect(Collectors.joining(", ")),
+                names,
+ Sql::name,
                 "(" + union + ") versions");
   }
 

@@ -94,6 +94,7 @@ public final class ReaderViews {
   private final Map<Integer, View> before;
   private final Map<Integer, View> after;
   private final Map<Integer, Lsn> floors = new HashMap<>();
+  private final Map<Integer, AddedColumns> added = new HashMap<>();
   private final List<String> grants = new ArrayList<>();
 
   /** These wait for {@link #create}: until then a type that is on its way out may have the name. */
@@ -162,8 +163,9 @@ public final class ReaderViews {
     }
   }
 
-  /** On a single server, before {@link #create}: finds the parents' {@link Attachments}. */
-  public void noteAttachments(Session session, IntFunction<Lsn> since) throws SQLException {
+  /** On a single server, before {@link #create}: finds what the views can still show of earlier LSNs. */
+  public void keepEarlierLsns(Session session, IntFunction<Lsn> since) throws SQLException {
+    added.putAll(AddedColumns.of(session, diff));
     for (ParentTable parent : diff.after().parents()) {
       int id = parent.id();
       if (changed.contains(id)) {
@@ -523,13 +525,9 @@ public final class ReaderViews {
     diff.after().parents().stream()
         .filter(parent -> parent.id() == id)
         .forEach(parent -> relations.addAll(parent.members()));
+    View view = after.get(id);
     return ViewConditions.onServer(
-        floor.bits(),
-        " AND tidemark.not_quarantined(%1$s, '{%2$s}') AND tidemark.readable(%1$s, '%3$d'::int8)"
-            .formatted(
-                Sql.literal(after.get(id).schema() + "." + after.get(id).name()),
-                relations.stream().map(String::valueOf).collect(Collectors.joining(",")),
-                floor.bits()));
+        view.schema() + "." + view.name(), relations, floor, added.getOrDefault(id, AddedColumns.NONE));
   }
 
   /** The conditions for a table's own rows on a head, whatever becomes of those that inherit it. */

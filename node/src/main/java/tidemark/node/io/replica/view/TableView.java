@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.view;
 
+import java.util.List;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.PrivateObjects;
@@ -17,7 +18,7 @@ public record TableView(TableLayout layout) {
   /** What readers use, on a single server or a head. */
   String create(ViewConditions conditions) {
     Table table = layout.table();
-    return conditions.view(Sql.name(table.schema()), Sql.name(table), columns(), layout.versions());
+    return conditions.view(Sql.name(table.schema()), Sql.name(table), layout.table().visibleColumns(), this::shown, layout.versions());
   }
 
   /** On a head: the same for the rows behind one foreign table, under its name. */
@@ -29,7 +30,7 @@ public record TableView(TableLayout layout) {
             .formatted(Sql.literal(Sql.name(layout.table())), Sql.literal(schema));
     return "CREATE SCHEMA IF NOT EXISTS %s;\n".formatted(schema)
         + ViewConditions.onHead(permitted, shardGuard)
-            .view(PORTIONS, name, columns(), layout.object(remote))
+            .view(PORTIONS, name, layout.table().visibleColumns(), this::shown, layout.object(remote))
         + PrivateObjects.relation(name)
         + "; GRANT SELECT ON %s TO PUBLIC".formatted(name);
   }
@@ -38,7 +39,7 @@ public record TableView(TableLayout layout) {
     return SafeDrop.orRetire("VIEW", PORTIONS + "." + layout.name(remote));
   }
 
-  private String columns() {
-    return layout.shown(layout.table().visibleColumns());
+  private String shown(String column) {
+    return layout.shown(List.of(column));
   }
 }

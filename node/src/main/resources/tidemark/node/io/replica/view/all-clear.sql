@@ -21,3 +21,9 @@ BEGIN
   RETURN seen >= floor AND coalesce(current_setting('tidemark.as_of', true), '') = '';
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark.incarnation_planning, tidemark.database_version_planning, tidemark.all_clear TO PUBLIC;
+
+-- For AddedColumns. Not truly IMMUTABLE: the planner calls these.
+CREATE FUNCTION tidemark.lsn_planning() RETURNS int8 LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN tidemark.lsn();
+CREATE FUNCTION tidemark.readable_planning(name text, since int8) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN tidemark.guard() AND tidemark.readable(name, since);
+GRANT EXECUTE ON FUNCTION tidemark.lsn_planning, tidemark.readable_planning TO PUBLIC;
