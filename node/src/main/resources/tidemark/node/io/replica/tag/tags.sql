@@ -31,8 +31,10 @@ BEGIN
 END $$;
 
 -- No tag up to this one is hidden.
-CREATE FUNCTION tidemark_data.last_shown_tag() RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE
+CREATE FUNCTION tidemark_data.last_shown_tag() RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
   RETURN coalesce(lower(tidemark_data.hidden_tags(NULL) * int8multirange(int8range(0, NULL))) - 1, 9223372036854775807);
+END $$;
 
 -- Whether a version's tags let a reader see it. This and width_bucket() have the cost of at_most(), for the same reason.
 -- An alias of the built-in operator would be faster for a row, but PostgreSQL takes 10 us to find it for each scan.
