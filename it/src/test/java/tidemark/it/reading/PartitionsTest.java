@@ -126,7 +126,10 @@ class PartitionsTest {
     try (Connection connection = replication.replica().connect();
         Statement report = connection.createStatement()) {
       report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT; SAVEPOINT before");
-      change(replication, "ALTER TABLE postings ADD memo varchar(9) DEFAULT 'x'; UPDATE feb SET amount = 17", "63");
+      change(
+          replication,
+          "ALTER TABLE postings ADD memo varchar(9) DEFAULT 'x'; UPDATE feb SET amount = 17",
+          "63");
       for (String query : List.of("TABLE feb", "SELECT 1 FROM postings WHERE memo = 'none'")) {
         assertThat(answer(report, TOTAL)).isEqualTo("62");
         assertThat(answer(report, "SELECT amount FROM feb")).isEqualTo("16");
@@ -135,7 +138,8 @@ class PartitionsTest {
       }
     }
     change(replication, "UPDATE feb SET amount = 16", "62");
-    assertThat(scanned(replication, "memo = 'x' AND day > '2028-01-01'")).containsExactly("feb", "rest");
+    assertThat(scanned(replication, "memo = 'x' AND day > '2028-01-01'"))
+        .containsExactly("feb", "rest");
   }
 
   private static void getTheSourcesIndexesAndDeclaredOnes(Replication replication) {

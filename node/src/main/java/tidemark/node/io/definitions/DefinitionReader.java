@@ -134,6 +134,11 @@ public final class DefinitionReader {
     return latest.map(reading -> reading.withRoles(now));
   }
 
+  /** The {@link SourceRoles} now. */
+  String roles() throws SQLException {
+    return roles.read();
+  }
+
   /** Why no further attempt will give a reading, if that is so. */
   public Optional<Problem> obstacle() {
     return tooLarge.map(

@@ -16,6 +16,7 @@ import tidemark.node.base.task.Scope;
  */
 public final class DefinitionWatch {
   private static final long READ_MILLIS = 500;
+  private static final long ROLES_MILLIS = 125;
   private static final long POLL_MILLIS = 10;
   private static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(2);
 
@@ -60,7 +61,18 @@ public final class DefinitionWatch {
         latest = reading;
       }
       long worked = Duration.ofNanos(System.nanoTime() - started).toMillis();
-      Thread.sleep(Math.max(READ_MILLIS, Math.min(LONGEST_REST_MILLIS, REST_PER_WORK * worked)));
+      followRoles(
+          reader, Math.max(READ_MILLIS, Math.min(LONGEST_REST_MILLIS, REST_PER_WORK * worked)));
+    }
+  }
+
+  /** Policies go by the roles, and a look at those costs the same whatever the schema's size. */
+  private void followRoles(DefinitionReader reader, long millis)
+      throws SQLException, InterruptedException {
+    long end = System.nanoTime() + Duration.ofMillis(millis - ROLES_MILLIS).toNanos();
+    for (Thread.sleep(ROLES_MILLIS); System.nanoTime() - end < 0; Thread.sleep(ROLES_MILLIS)) {
+      String roles = reader.roles();
+      latest = latest.map(reading -> reading.withRoles(roles));
     }
   }
 

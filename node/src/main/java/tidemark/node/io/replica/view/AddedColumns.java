@@ -4,9 +4,9 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
@@ -47,7 +47,9 @@ record AddedColumns(Set<String> names, Lsn earlier) {
     return all;
   }
 
-  private static AddedColumns of(Session session, CatalogDiff diff, int id, IntFunction<Set<String>> ofTable) throws SQLException {
+  private static AddedColumns of(
+      Session session, CatalogDiff diff, int id, IntFunction<Set<String>> ofTable)
+      throws SQLException {
     Optional<ParentTable> before = parent(diff.before(), id);
     Optional<ParentTable> after = parent(diff.after(), id);
     List<Integer> members = after.map(ParentTable::members).orElse(List.of(id));
@@ -56,7 +58,9 @@ record AddedColumns(Set<String> names, Lsn earlier) {
             ? addedTo(before.get().columns(), after.get().columns())
             : ofTable.apply(id);
     if (names.isEmpty()
-        || !before.map(it -> it.withColumns(List.of())).equals(after.map(it -> it.withColumns(List.of())))
+        || !before
+            .map(it -> it.withColumns(List.of()))
+            .equals(after.map(it -> it.withColumns(List.of())))
         || !diff.brokenTypes().isEmpty()
         || diff.before().isClosed(id)
         || diff.after().isClosed(id)

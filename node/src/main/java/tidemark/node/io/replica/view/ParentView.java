@@ -48,7 +48,7 @@ record ParentView(ParentTable parent, Catalog catalog, Attachments attached) {
                 Sql.name(parent.schema()),
                 Sql.name(parent),
                 names,
- Sql::name,
+                Sql::name,
                 "(" + union + ") versions");
   }
 

@@ -163,7 +163,10 @@ public final class ReaderViews {
     }
   }
 
-  /** On a single server, before {@link #create}: finds what the views can still show of earlier LSNs. */
+  /**
+   * On a single server, before {@link #create}: finds what the views can still show of earlier
+   * LSNs.
+   */
   public void keepEarlierLsns(Session session, IntFunction<Lsn> since) throws SQLException {
     added.putAll(AddedColumns.of(session, diff));
     for (ParentTable parent : diff.after().parents()) {
@@ -527,7 +530,10 @@ public final class ReaderViews {
         .forEach(parent -> relations.addAll(parent.members()));
     View view = after.get(id);
     return ViewConditions.onServer(
-        view.schema() + "." + view.name(), relations, floor, added.getOrDefault(id, AddedColumns.NONE));
+        view.schema() + "." + view.name(),
+        relations,
+        floor,
+        added.getOrDefault(id, AddedColumns.NONE));
   }
 
   /** The conditions for a table's own rows on a head, whatever becomes of those that inherit it. */

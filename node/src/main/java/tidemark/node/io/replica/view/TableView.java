@@ -18,7 +18,12 @@ public record TableView(TableLayout layout) {
   /** What readers use, on a single server or a head. */
   String create(ViewConditions conditions) {
     Table table = layout.table();
-    return conditions.view(Sql.name(table.schema()), Sql.name(table), layout.table().visibleColumns(), this::shown, layout.versions());
+    return conditions.view(
+        Sql.name(table.schema()),
+        Sql.name(table),
+        layout.table().visibleColumns(),
+        this::shown,
+        layout.versions());
   }
 
   /** On a head: the same for the rows behind one foreign table, under its name. */
@@ -30,7 +35,8 @@ public record TableView(TableLayout layout) {
             .formatted(Sql.literal(Sql.name(layout.table())), Sql.literal(schema));
     return "CREATE SCHEMA IF NOT EXISTS %s;\n".formatted(schema)
         + ViewConditions.onHead(permitted, shardGuard)
-            .view(PORTIONS, name, layout.table().visibleColumns(), this::shown, layout.object(remote))
+            .view(
+                PORTIONS, name, layout.table().visibleColumns(), this::shown, layout.object(remote))
         + PrivateObjects.relation(name)
         + "; GRANT SELECT ON %s TO PUBLIC".formatted(name);
   }

@@ -20,7 +20,8 @@ record ViewConditions(String guard, String others, String ofShards, Map<String, 
   private static final String GUARD = "tidemark.guard(_tm_floor)";
 
   /** None of the relations may be closed on this server, and none have changed since the LSN. */
-  static ViewConditions onServer(String name, Set<Integer> relations, Lsn since, AddedColumns added) {
+  static ViewConditions onServer(
+      String name, Set<Integer> relations, Lsn since, AddedColumns added) {
     String lsn = "'%d'::int8".formatted(since.bits());
     // A plan that was made below the LSN uses no new column, and any other may.
     String isPast = "_tm_floor >= %1$s OR tidemark.lsn_planning() >= %1$s".formatted(lsn);
@@ -59,9 +60,15 @@ record ViewConditions(String guard, String others, String ofShards, Map<String, 
     return new ViewConditions(guard, others, "", ofColumns);
   }
 
-  /** The statements that create the view. {@code shown} gives a column's entry in its select list. */
+  /**
+   * The statements that create the view. {@code shown} gives a column's entry in its select list.
+   */
   String view(
-      String schema, String name, List<String> columns, UnaryOperator<String> shown, String versions) {
+      String schema,
+      String name,
+      List<String> columns,
+      UnaryOperator<String> shown,
+      String versions) {
     return Sql.template(
         ViewConditions.class,
         "view.sql",
@@ -70,16 +77,21 @@ record ViewConditions(String guard, String others, String ofShards, Map<String, 
             "view", name,
             "columns",
                 columns.stream()
-                    .map(column -> ofColumns.containsKey(column) ? guarded(column) : shown.apply(column))
+                    .map(
+                        column ->
+                            ofColumns.containsKey(column) ? guarded(column) : shown.apply(column))
                     .collect(Collectors.joining(", ")),
             "versions", versions,
             "guard", guard,
             "others", others + ofShards,
-            "bounds", Sql.load(ViewConditions.class, isOnHead() ? "head-bounds.sql" : "server-bounds.sql")));
+            "bounds",
+                Sql.load(
+                    ViewConditions.class, isOnHead() ? "head-bounds.sql" : "server-bounds.sql")));
   }
 
   /** The planner is left with the bare column. */
   private String guarded(String column) {
-    return "CASE WHEN %s THEN %2$s ELSE %2$s END AS %2$s".formatted(ofColumns.get(column), Sql.name(column));
+    return "CASE WHEN %s THEN %2$s ELSE %2$s END AS %2$s"
+        .formatted(ofColumns.get(column), Sql.name(column));
   }
 }
