@@ -36,7 +36,7 @@ final class Conversion {
   /** Turns the views into tables that refuse writes. */
   void convert(boolean acceptsOldGrants) throws Exception {
     for (SiteServer server : chosen.all()) {
-      runners.add(new StepRunner(server));
+      runners.add(new StepRunner(scope, server));
       if (acceptsOldGrants) {
         ConversionSteps.acceptOldGrants(server.session());
       }

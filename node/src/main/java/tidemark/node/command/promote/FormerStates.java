@@ -140,7 +140,7 @@ final class FormerStates {
         new FormerState(copy.session()).restoreBookkeeping();
       }
       UnknownPartitions.check(
-          endings.shards().get(0).session(), endings.choose(choice).lsn(), choice);
+          endings.shards().get(0), endings.choose(choice).lsn(), choice);
     } finally {
       for (SiteServer copy : goingBack) {
         copy.session().execute("ROLLBACK");

@@ -50,6 +50,8 @@ final class OldSource implements AutoCloseable {
 
   private final DatabaseUri uri;
   private final Session session;
+  private final Session impatient;
+  private final DefinitionReader reader;
   private final SourceStop stop;
   private final ProgressListener listener;
   private final Thread onSignal = new Thread(this::interrupted);
@@ -60,7 +62,9 @@ final class OldSource implements AutoCloseable {
   private boolean fenced;
   private boolean released;
 
-  private OldSource(DatabaseUri uri, Session session, SourceStop stop, ProgressListener listener) {
+  private OldSource(DatabaseUri uri, Session session, Session impatient, SourceStop stop, ProgressListener listener) throws SQLException {
+    this.impatient = impatient;
+    reader = new DefinitionReader(impatient);
     this.uri = uri;
     this.session = session;
     this.stop = stop;
@@ -77,7 +81,7 @@ final class OldSource implements AutoCloseable {
       // that is down, the wait comes at the first endOfWal, before anything has been changed.
       session.execute("SET synchronous_commit = on");
       OldSource opened =
-          new OldSource(uri, session, SourceStop.connect(scope, uri, "promote"), listener);
+          new OldSource(uri, session, source.open(scope, "promote"), SourceStop.connect(scope, uri, "promote"), listener);
       Runtime.getRuntime().addShutdownHook(opened.onSignal);
       return scope.own(opened);
     } catch (SQLException e) {
@@ -342,22 +346,31 @@ final class OldSource implements AutoCloseable {
    * table briefly.
    */
   String definitions() throws SQLException, InterruptedException {
-    DefinitionReader reader = new DefinitionReader(session);
-    try {
-      for (long since = System.nanoTime(); System.nanoTime() - since < DDL_TIMEOUT.toNanos(); ) {
-        Optional<DefinitionReading> reading = reader.tryRead().filter(DefinitionReading::isExact);
-        if (reading.isPresent()) {
-          return reading.get().body();
-        }
-        Thread.sleep(100);
+    for (long since = System.nanoTime(); System.nanoTime() - since < DDL_TIMEOUT.toNanos(); ) {
+      Optional<DefinitionReading> reading = tryReadingDefinitions().filter(DefinitionReading::isExact);
+      if (reading.isPresent()) {
+        return reading.get().body();
       }
-    } finally {
-      session.execute("SET lock_timeout = 0");
+      Thread.sleep(100);
     }
     throw new ProblemException(
         "cannot read the source's definitions",
         "Although it is closed now, a session keeps changing or locking its tables.",
         "Find that session in pg_locks, end it, and try again.");
+  }
+
+  /** They are printed again only if they have changed since the last call. */
+  Optional<DefinitionReading> tryReadingDefinitions() throws SQLException {
+    return reader.tryRead();
+  }
+
+  Optional<Problem> problemWithDefinitions() {
+    return reader.obstacle().or(reader::shortfall);
+  }
+
+  /** A session that waits for no lock. */
+  Session impatientSession() {
+    return impatient;
   }
 
   SequenceReading sequences() throws SQLException {

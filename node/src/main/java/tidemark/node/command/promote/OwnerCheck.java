@@ -32,7 +32,7 @@ final class OwnerCheck {
   /** The functions by which steps act as an owner. They make the same check at every step. */
   static String runAsFunctions() {
     String query = query("SELECT unnest(authors) FROM tidemark.promotion", "false");
-    return Sql.template(OwnerCheck.class, "run-as.sql", Map.of("unassumable", query));
+    return Sql.template(OwnerCheck.class, "run-as.sql", Map.of("unassumable", query)) + Sql.load(OwnerCheck.class, "run-harmless.sql");
   }
 
   private static String query(String authors, String ifMissing) {

@@ -30,20 +30,15 @@ import tidemark.node.io.sequence.SequenceReader;
 /** Refuses a promotion whose conversion would go wrong, while nothing has been changed. */
 record PreFenceChecks(ReachableServers.Best best) {
   /** For a planned promotion, while the source still takes writes. It can afford to be strict. */
-  void beforeStopping(Config config) throws SQLException {
+  void beforeStopping(Config config, OldSource source) throws SQLException {
     requireRoom();
     Set<Problem> problems = new LinkedHashSet<>();
-    PromotedTables tables;
-    SourceContents contents;
-    try (Scope scope = new Scope()) {
-      Session source = Database.source((DatabaseUri) config.source()).open(scope, "promote");
-      DefinitionReader reader = new DefinitionReader(source);
-      Optional<DefinitionReading> reading = reader.tryRead();
-      reader.obstacle().or(reader::shortfall).ifPresent(problems::add);
-      tables = reading.isPresent() ? tablesOf(reading.get().body()) : storedTables();
-      problems.addAll(new SequenceReader(source).unreadable());
-      contents = SourceContents.of(source, best.primary().session(), config);
-    }
+    Optional<DefinitionReading> reading = source.tryReadingDefinitions();
+    source.problemWithDefinitions().ifPresent(problems::add);
+    PromotedTables stored = storedTables();
+    PromotedTables tables = reading.isPresent() ? tablesOf(reading.get().body()) : stored;
+    problems.addAll(new SequenceReader(source.impatientSession()).unreadable());
+    SourceContents contents = SourceContents.of(source.impatientSession(), best.primary().session(), config);
     problems.addAll(takenNames(tables));
     refuseFor(problems); // What follows would use those names.
     for (SiteServer shard : best.shards()) {
@@ -54,7 +49,7 @@ record PreFenceChecks(ReachableServers.Best best) {
       session.withNetworkTimeout(usual);
     }
     Map<String, String> omissions =
-        tables.lastingOmissions(storedTables(), config.selection()::selects);
+        tables.lastingOmissions(stored, config.selection()::selects);
     differences(contents, omissions, config).ifPresent(problems::add);
     refuseFor(problems);
   }
@@ -105,16 +100,12 @@ record PreFenceChecks(ReachableServers.Best best) {
   }
 
   private PromotedTables tablesOf(String definitions) throws SQLException {
-    return DefinitionChoice.exact(catalog(), reservedWords().quoteIn(definitions)).outline();
+    return DefinitionChoice.exact(catalog(), best.primary().parser().parse(definitions)).outline();
   }
 
   private PromotedTables storedTables() throws SQLException {
     Lsn lsn = best.resolved().lsn();
-    return DefinitionChoice.stored(firstCopy(), reservedWords(), lsn, catalog(), lsn).outline();
-  }
-
-  private ReservedWords reservedWords() throws SQLException {
-    return ReservedWords.of(List.of(firstCopy()));
+    return DefinitionChoice.stored(firstCopy(), best.primary().parser(), lsn, catalog(), lsn).outline();
   }
 
   private Catalog catalog() throws SQLException {

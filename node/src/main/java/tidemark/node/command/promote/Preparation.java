@@ -238,7 +238,7 @@ final class Preparation {
     reachable.check(best, inputs.gate());
     Lsn end = reachable.endings(best).choose(request.choiceFor(inputs)).lsn();
     if (!inputs.planned()) {
-      UnknownPartitions.check(best.shards().get(0).session(), end, request.choice());
+      UnknownPartitions.check(best.shards().get(0), end, request.choice());
     }
     new PreFenceChecks(best).beforeFencing(inputs);
     // Queues prove nothing if they may have been restored together with the replica.

@@ -89,6 +89,7 @@ public final class Promotion {
     ChosenServers chosen = ChosenServers.among(reachable, untilDecided(machine, inputs));
     for (SiteServer server : chosen.all()) {
       server.session().withNetworkTimeout(Duration.ZERO);
+      new StoredSteps(server.session()).upgrade();
     }
     List<SiteServer> servers = reachable.servers();
     machine.chosen(

@@ -10,7 +10,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
 /**
- * Lets only one session at a time promote a database, for as long as that session lives.
+ * Lets only one command at a time promote a database, for as long as its sessions live.
  *
  * <p>An advisory lock would not do, since any reader could hold it. So the session claims the
  * database by its {@code application_name}, and then looks for other claims: of two that race, at
@@ -35,6 +35,11 @@ final class PromotionLock {
 
   static void acquire(Session replica, DatabaseUri uri) throws SQLException, InterruptedException {
     acquire(replica, uri, true);
+  }
+
+  /** For a further session of the holder. The next promotion waits for that one too. */
+  static void share(Session replica) throws SQLException {
+    name(replica, HOLDING);
   }
 
   /** So that two sites are not promoted at once. */

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import tidemark.node.io.definitions.DefinitionParser;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.List;
@@ -100,11 +101,11 @@ final class PromotionPlanner {
     ClosedTableRecovery recovery = new ClosedTableRecovery(chosen.copies(), lsn);
     catalog = recovery.reopenIn(shown, choice);
     Map<Integer, Lsn> lastWhole = recovery.lastWhole(catalog);
-    ReservedWords reserved = ReservedWords.of(List.of(chosen.primary().session()));
+    DefinitionParser parser = chosen.primary().parser();
     DefinitionChoice definitions =
         inputs.planned()
-            ? DefinitionChoice.exact(catalog, reserved.quoteIn(inputs.definitions()))
-            : DefinitionChoice.stored(first, reserved, lsn, catalog, catalogNumber.since());
+            ? DefinitionChoice.exact(catalog, parser.parse(inputs.definitions()))
+            : DefinitionChoice.stored(first, parser, lsn, catalog, catalogNumber.since());
     return new Outline(
         definitions,
         lastWhole,
@@ -122,7 +123,7 @@ final class PromotionPlanner {
     }
     new CarriedObjects(session).withdraw();
     session.execute("BEGIN");
-    List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead());
+    List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead(), inputs.planned() && copy.isUnchangedSince(lsn));
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
     session.execute("COMMIT");
     copy.endWatch();

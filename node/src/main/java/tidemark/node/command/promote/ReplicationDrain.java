@@ -32,7 +32,7 @@ import tidemark.node.status.StatusSummary;
 
 /** Waits for a replicator that is running to bring the site as far as it can go. */
 final class ReplicationDrain {
-  private static final long POLL_MILLIS = 50;
+  private static final long POLL_MILLIS = 20;
   private static final long SETTLE_MILLIS = 500;
   private static final int MAX_ROUNDS = 5;
   private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -68,8 +68,9 @@ final class ReplicationDrain {
     // Again, since a gate may not have known at first where the queues end.
     checkNotBehind(source);
     source.checkIsRead(slot);
-    new PreFenceChecks(reachable.best()).beforeStopping(config);
+    new PreFenceChecks(reachable.best()).beforeStopping(config, source);
     hooks.beforeStop();
+    awaitWithResyncs(source.endOfWal()); // The checks have taken a while.
     for (int round = 1; ; round++) {
       listener.say("closing the source, and ending its sessions");
       source.stopWrites();

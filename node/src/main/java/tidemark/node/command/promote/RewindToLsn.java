@@ -1,5 +1,8 @@
 package tidemark.node.command.promote;
 
+import com.google.common.collect.Lists;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +39,7 @@ import tidemark.node.io.replica.tag.TaggedRows;
  */
 public final class RewindToLsn {
   private static final int BATCHES_PER_FETCH = 16;
+  private static final int TABLES_PER_QUERY = 32;
   private static final long BUFFER_BYTES = 1 << 20;
 
   /** A row that was changed counts as removed and as restored. */
@@ -59,8 +63,12 @@ public final class RewindToLsn {
     this.lsn = lsn;
   }
 
-  /** Takes back schema changes too. The views show the state at the LSN from the commit on. */
-  public List<Undone> run(boolean behindHead) throws SQLException {
+  /**
+   * Takes back schema changes too. The views show the state at the LSN from the commit on.
+   *
+   * @param isLastCommit whether the copy is known to have no part of a later commit
+   */
+  public List<Undone> run(boolean behindHead, boolean isLastCommit) throws SQLException {
     CatalogVersions catalogVersions = new CatalogVersions(session);
     List<CatalogVersions.Entry> later = catalogVersions.above(lsn);
     Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
@@ -82,20 +90,26 @@ public final class RewindToLsn {
     }
     session.execute("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off");
     removeInserted();
-    for (Table table : whole) {
-      // Rolled back, so that only the tables that change stay locked.
-      session.execute("SAVEPOINT looking");
-      boolean changed =
-          session.queryBoolean(
-              "SELECT EXISTS (SELECT FROM %s WHERE %s)"
-                  .formatted(new TableLayout(table).undo(), TaggedRows.endsAbove(lsn)));
-      session.execute("ROLLBACK TO looking; RELEASE looking");
-      if (changed) {
+    List<Table> suspects = whole.stream().filter(table -> !isLastCommit || tagged.contains(table.id())).toList();
+    for (List<Table> some : Lists.partition(suspects, TABLES_PER_QUERY)) {
+      for (Table table : changedAmong(some)) {
         restore(table);
       }
     }
     session.call("UPDATE tidemark.consistent SET lsn = ?", lsn.bits());
     return List.copyOf(undone.values());
+  }
+
+  private List<Table> changedAmong(List<Table> some) throws SQLException {
+    String query =
+        IntStream.range(0, some.size())
+            .mapToObj(i -> "(SELECT %d FROM %s WHERE %s LIMIT 1)".formatted(i, new TableLayout(some.get(i)).undo(), TaggedRows.endsAbove(lsn)))
+            .collect(Collectors.joining(" UNION ALL "));
+    // Rolled back, so that only the tables that change stay locked.
+    session.execute("SAVEPOINT looking");
+    List<Table> changed = session.list(query, row -> some.get(row.getInt(1)));
+    session.execute("ROLLBACK TO looking; RELEASE looking");
+    return changed;
   }
 
   private static boolean keepsKey(Table table, Catalog then, Catalog later) {

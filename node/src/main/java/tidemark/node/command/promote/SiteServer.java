@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import tidemark.node.io.definitions.DefinitionParser;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ final class SiteServer {
    */
   private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final long READERS_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long READERS_GRACE_NANOS = Duration.ofMillis(300).toNanos();
   private static final long READERS_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
   /**
@@ -74,6 +75,8 @@ final class SiteServer {
   private final SessionMonitor monitor;
   private final ProgressListener listener;
   private final String place;
+  private final DefinitionParser parser;
+  private final String where;
 
   private SiteServer(
       Scope scope, DatabaseUri uri, Session session, String place, ProgressListener listener)
@@ -81,23 +84,18 @@ final class SiteServer {
     this.uri = uri;
     this.session = session;
     this.place = place;
+    where = " on " + uri;
     this.listener = listener;
     second = Database.replica(uri).open(scope, "promote");
-    monitor = new SessionMonitor(second, session.backendPid(), listener);
+    monitor = new SessionMonitor(second, listener);
+    parser = new DefinitionParser(session);
     scope.spawn("overseer", monitor::run);
   }
 
   /** Empty if Tidemark has not set up the database. */
   static Optional<SiteServer> open(Scope scope, DatabaseUri uri, ProgressListener listener)
       throws SQLException, InterruptedException {
-    Session session =
-        Database.replica(uri)
-            .open(scope, "promote", UNPREPARED)
-            .withNetworkTimeout(NETWORK_TIMEOUT);
-    // So that a long statement does not outlive us, and keep the next promotion waiting.
-    session.execute(
-        "DO $$ BEGIN SET client_connection_check_interval = '1s';"
-            + " EXCEPTION WHEN invalid_parameter_value THEN NULL; END $$");
+    Session session = connect(scope, uri);
     for (String record : List.of("setup", "head")) {
       if (session.hasRelation("tidemark_data." + record)) {
         Installation.requireReadable(session, record);
@@ -109,6 +107,29 @@ final class SiteServer {
     }
     PromotionLock.acquire(session, uri);
     return Optional.of(new SiteServer(scope, uri, session, place.get(), listener));
+  }
+
+  private static Session connect(Scope scope, DatabaseUri uri) throws SQLException {
+    Session session =
+        Database.replica(uri)
+            .open(scope, "promote", UNPREPARED)
+            .withNetworkTimeout(NETWORK_TIMEOUT);
+    // So that a long statement does not outlive us, and keep the next promotion waiting.
+    session.execute(
+        "DO $$ BEGIN SET client_connection_check_interval = '1s';"
+            + " EXCEPTION WHEN invalid_parameter_value THEN NULL; END $$");
+    return session;
+  }
+
+  /** A further session for steps, on the server that has this {@link #token}. */
+  Session openForSteps(Scope scope, String token) throws SQLException {
+    Session further = connect(scope, uri);
+    PromotionLock.share(further);
+    further.execute(StoredSteps.SETTINGS + "; SET synchronous_commit = off; SET maintenance_work_mem = '128MB'");
+    if (!further.queryBoolean("SELECT token = ? FROM tidemark.promotion", token)) {
+      throw new SQLException(uri + " now leads to another database", "55000");
+    }
+    return further.withNetworkTimeout(Duration.ZERO);
   }
 
   /** Only the operator can know whether the tables that a restore has left empty had rows. */
@@ -376,21 +397,23 @@ final class SiteServer {
   }
 
   void begin(String subject, boolean urgent) {
-    begin(subject, urgent, OptionalInt.empty());
+    announce(subject);
+    monitor.watch(session, subject, urgent, Optional.empty());
   }
 
-  /** {@code step} is the number of a step that is to be put off if it takes long. */
-  void begin(String subject, boolean urgent, OptionalInt step) {
-    listener.begin(subject + " on " + uri);
-    monitor.watch(subject, urgent, step);
-  }
-
-  /** If so, the session is gone. */
-  boolean hasPutOffAStep() {
-    return monitor.hasPutOff();
+  void announce(String subject) {
+    listener.begin(subject + where);
   }
 
   void endWatch() {
-    monitor.endWatch();
+    monitor.endWatch(session);
+  }
+
+  SessionMonitor monitor() {
+    return monitor;
+  }
+
+  DefinitionParser parser() {
+    return parser;
   }
 }

@@ -1,5 +1,11 @@
 package tidemark.node.command.promote;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import tidemark.core.promotion.StepSchedule;
+import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.StoredSteps.Script;
+import tidemark.node.command.promote.StoredSteps.Unfinished;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import java.sql.SQLException;
@@ -16,7 +22,7 @@ import tidemark.node.command.promote.convert.ConversionStep;
 import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 
 /**
- * Runs the steps that are stored in one server, each in the transaction that marks it as done.
+ * Runs the steps that are stored in one server, each in the transaction that marks it as done. A {@link StepSchedule} says which run together.
  *
  * <p>A user's function may never return. So until all tables are open, a step that runs as another
  * role is <em>put off</em> if it takes long. Its table stays closed, and it gets all the time that
@@ -29,41 +35,28 @@ final class StepRunner {
   private static final String ALREADY_THERE = "42710";
   private static final long PAUSE_MILLIS = 200;
 
-  private record Step(
-      int number,
-      String phase,
-      String subject,
-      boolean putOff,
-      List<String> provides,
-      List<String> needs) {}
-
-  private record Script(String guard, String sql, String clear, OnFailure onFailure) {
-    boolean mayRunUsersCode() {
-      return sql.contains("tidemark.run_as(") || sql.contains("tidemark.try_step(");
-    }
-  }
-
   private final SiteServer server;
   private final Session session;
+  private final StoredSteps stored;
+  private final BatchSessions batches;
   private boolean patient;
 
-  StepRunner(SiteServer server) throws SQLException {
+  StepRunner(Scope scope, SiteServer server) throws SQLException {
     this.server = server;
     session = server.session();
-    session.execute(
-        "SET check_function_bodies = off; SET row_security = on; SET maintenance_work_mem = '512MB'");
+    session.execute(StoredSteps.SETTINGS + "; SET maintenance_work_mem = '512MB'");
+    stored = new StoredSteps(session);
+    batches = new BatchSessions(scope, server);
   }
 
   boolean hasUntried(ConversionPhase phase) throws SQLException {
-    return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = ? AND NOT done AND failure IS NULL)",
-        phase.name());
+    return stored.hasUnfinished(phase, true);
   }
 
   /** From now on no step is put off. Returns whether any has been. */
   boolean becomePatient() throws SQLException {
     patient = true;
-    return unfinished().stream().anyMatch(Step::putOff);
+    return stored.unfinished().values().stream().anyMatch(Unfinished::putOff);
   }
 
   /**
@@ -75,101 +68,85 @@ final class StepRunner {
       server.awaitOrEndReaders();
     }
     try {
-      runUnfinished(phase, urgent);
+      session.execute("SET synchronous_commit = off");
+      boolean helped = true;
+      while (helped && stored.hasUnfinished(phase, false)) {
+        helped = pass(phase, urgent);
+      }
+      server.flush();
     } catch (SQLException e) {
-      if (server.hasPutOffAStep()) {
+      if (server.monitor().hasPutOff()) {
         throw new StepPutOffException(e);
       }
       throw e;
     }
   }
 
-  private void runUnfinished(ConversionPhase phase, boolean urgent)
-      throws SQLException, InterruptedException {
-    session.execute("SET synchronous_commit = off");
-    for (boolean helped = true; helped; ) {
-      helped = false;
-      List<Step> unfinished = unfinished();
-      Multimap<String, Step> lacking = LinkedHashMultimap.create();
-      for (Step step : unfinished) {
-        step.provides().stream()
-            .filter(fact -> step.putOff() || !ConversionStep.lacksOnlyWhilePutOff(fact))
-            .forEach(fact -> lacking.put(fact, step));
-      }
-      for (Step step : unfinished) {
-        if (!step.phase().equals(phase.name())) {
-          continue;
+  /** Returns whether another pass may get further. */
+  private boolean pass(ConversionPhase phase, boolean urgent) throws SQLException, InterruptedException {
+    Map<Integer, Unfinished> steps = stored.unfinished();
+    if (!patient && steps.values().stream().anyMatch(Unfinished::putOff)) {
+      stored.passOver(phase);
+    }
+    Map<Boolean, List<StepSchedule.Step>> due =
+        steps.values().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    each -> each.phase() == phase && (patient || !each.putOff()),
+                    Collectors.mapping(Unfinished::step, Collectors.toList())));
+    // Beside writers, a transaction that locks several tables could be part of a deadlock.
+    StepSchedule schedule =
+        new StepSchedule(due.get(true), due.get(false), batches.count(), urgent ? batches.batchSize() : 1);
+    boolean limited = !patient && phase.compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0;
+    boolean helped = false;
+    while (!schedule.isFinished()) {
+      Optional<StepSchedule.Work> work = schedule.next();
+      if (work.isEmpty()) {
+        BatchSessions.Ended ended = batches.awaitAny();
+        schedule.ended(ended.batch(), ended.outcome());
+        helped |= ended.outcome() == StepSchedule.Outcome.COMMITTED;
+      } else if (work.get() instanceof StepSchedule.Batch batch) {
+        batch.steps().forEach(step -> server.announce(steps.get(step.number()).subject()));
+        batches.start(batch, steps.get(batch.steps().get(0).number()).subject(), urgent, limited);
+      } else if (work.get() instanceof StepSchedule.Omission omission) {
+        String awaited = steps.get(omission.awaited()).subject();
+        stored.leaveOut(omission.step().number(), "it needs %s, which was left out".formatted(awaited));
+        helped |= steps.get(omission.step().number()).putOff();
+      } else if (work.get() instanceof StepSchedule.Single single) {
+        Unfinished step = steps.get(single.step().number());
+        boolean done = runSingly(step, urgent, limited);
+        if (done) {
+          schedule.done(single.step());
         }
-        if (step.putOff() && !patient) {
-          session.call(
-              "UPDATE tidemark.promotion_step SET failure = 'it was put off' WHERE number = ?",
-              step.number());
-        } else if (tryOnce(step, lacking, urgent)) {
-          helped = true;
-          step.provides().forEach(fact -> lacking.remove(fact, step));
-        } else {
-          helped |= step.putOff(); // It no longer keeps its table closed.
-        }
+        helped |= done || step.putOff(); // One that has failed no longer keeps its table closed.
       }
     }
+    return helped;
+  }
+
+  /** Returns whether the step is done. */
+  private boolean runSingly(Unfinished step, boolean urgent, boolean limited)
+      throws SQLException, InterruptedException {
+    List<Script> scripts = stored.scripts(step.step().number());
+    if (scripts.isEmpty()) {
+      return true; // Another step has run it, or a batch whose answer was lost.
+    }
+    Script script = scripts.get(0);
+    server.announce(step.subject());
+    server.monitor().watch(
+        session, step.subject(), urgent, limited && script.mayRunUsersCode() ? Optional.of(List.of(script.number())) : Optional.empty());
+    boolean done = finish(step.subject(), script, urgent);
     server.endWatch();
-    server.flush();
+    return done;
   }
 
-  private List<Step> unfinished() throws SQLException {
-    return session.list(
-        "SELECT number, phase, subject, provides, needs, put_off FROM tidemark.promotion_step WHERE NOT done ORDER BY number",
-        row ->
-            new Step(
-                row.getInt(1),
-                row.getString(2),
-                row.getString(3),
-                row.getBoolean(6),
-                List.of((String[]) row.getArray(4).getArray()),
-                List.of((String[]) row.getArray(5).getArray())));
-  }
-
-  /** Returns whether the step is done. {@code lacking} has the unfinished steps by their facts. */
-  private boolean tryOnce(Step step, Multimap<String, Step> lacking, boolean urgent)
-      throws SQLException, InterruptedException {
-    Optional<Script> script = scriptUnlessDone(step);
-    if (script.isEmpty()) {
-      return true; // The step before it has run it.
-    }
-    Optional<Step> awaited =
-        step.needs().stream().flatMap(fact -> lacking.get(fact).stream()).findFirst();
-    if (awaited.isPresent()) {
-      leaveOut(step, "it needs %s, which was left out".formatted(awaited.get().subject()));
-      return false;
-    }
-    boolean limited =
-        !patient
-            && script.get().mayRunUsersCode()
-            && ConversionPhase.valueOf(step.phase()).compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0;
-    server.begin(
-        step.subject(), urgent, limited ? OptionalInt.of(step.number()) : OptionalInt.empty());
-    return finish(step, script.get(), urgent);
-  }
-
-  private Optional<Script> scriptUnlessDone(Step step) throws SQLException {
-    return session.first(
-        "SELECT guard, sql, clear, on_failure FROM tidemark.promotion_step WHERE number = ? AND NOT done",
-        row ->
-            new Script(
-                row.getString(1),
-                row.getString(2),
-                row.getString(3),
-                OnFailure.valueOf(row.getString(4))),
-        step.number());
-  }
-
-  private boolean finish(Step step, Script script, boolean urgent)
+  private boolean finish(String subject, Script script, boolean urgent)
       throws SQLException, InterruptedException {
     while (true) {
       try {
         long started = System.nanoTime();
         attempt(script, urgent);
-        commit(step, (System.nanoTime() - started) / 1e9);
+        stored.commit(List.of(script), started);
         return true;
       } catch (SQLException e) {
         if (isUnavailable(e)) {
@@ -177,7 +154,7 @@ final class StepRunner {
         }
         session.execute("ROLLBACK");
         if (isRaised(e) || !Database.isLockWait(e)) {
-          return failed(step, script, e);
+          return failed(subject, script, e);
         }
         Thread.sleep(PAUSE_MILLIS);
       }
@@ -202,11 +179,7 @@ final class StepRunner {
 
   private void attempt(Script script, boolean urgent) throws SQLException {
     if (script.clear().isEmpty()) {
-      // Other sessions that want the table queue behind our lock request, so a timeout lets them
-      // pass from time to time. The guard comes again for a name that was taken meanwhile.
-      session.execute(
-          "BEGIN; SET LOCAL lock_timeout = '%1$s'; %2$s;\n%3$s;\n%2$s"
-              .formatted(urgent ? "0" : "500ms", script.guard(), script.sql()));
+      session.execute(String.join("; ", StoredSteps.beginning(urgent)) + "; " + script.guarded());
       return;
     }
     session.execute(script.guard());
@@ -223,15 +196,8 @@ final class StepRunner {
     session.execute("BEGIN");
   }
 
-  private void commit(Step step, double seconds) throws SQLException {
-    session.call(
-        "UPDATE tidemark.promotion_step SET done = true, sql = '', failure = NULL, seconds = ? WHERE number = ?; COMMIT",
-        seconds,
-        step.number());
-  }
-
   /** Returns whether the step counts as done all the same. */
-  private boolean failed(Step step, Script script, SQLException failure) throws SQLException {
+  private boolean failed(String subject, Script script, SQLException failure) throws SQLException {
     OnFailure meaning = script.onFailure();
     String state = Objects.toString(failure.getSQLState(), "");
     String reason = Database.firstLine(failure).replace("ERROR: ", "");
@@ -239,23 +205,16 @@ final class StepRunner {
     boolean usersDoing = state.equals("25006") && script.mayRunUsersCode();
     if (meaning == OnFailure.STOP || (isTemporary(failure) && !usersDoing)) {
       throw new ProblemException(
-          "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),
+          "the promotion has stopped at %s, on %s".formatted(subject, server.uri()),
           failure.getMessage(),
           "Remove the cause, and run \"tidemark promote\" again: it resumes where it stopped.");
     }
     if (meaning == OnFailure.ACCEPT_DUPLICATE && state.equals(ALREADY_THERE)) {
       session.execute("BEGIN");
-      commit(step, 0);
+      stored.commit(List.of(script), System.nanoTime());
       return true;
     }
-    leaveOut(step, reason);
+    stored.leaveOut(script.number(), reason);
     return false;
-  }
-
-  private void leaveOut(Step step, String reason) throws SQLException {
-    session.call(
-        "UPDATE tidemark.promotion_step SET failure = ?, put_off = false WHERE number = ?",
-        reason,
-        step.number());
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import tidemark.node.io.definitions.DefinitionParser;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +24,9 @@ public final class UnknownPartitions {
   private UnknownPartitions() {}
 
   /** Before the site is fenced. */
-  static void check(Session copy, Lsn end, PromotionChoice choice) throws SQLException {
-    refuse(copy, new CatalogVersions(copy).readableAt(end), end, choice, "");
+  static void check(SiteServer server, Lsn end, PromotionChoice choice) throws SQLException {
+    Session copy = server.session();
+    refuse(copy, server.parser(), new CatalogVersions(copy).readableAt(end), end, choice, "");
   }
 
   /**
@@ -41,7 +43,7 @@ public final class UnknownPartitions {
             : Optional.empty();
     if (latest.isPresent()) {
       refuse(
-          server,
+          server, new DefinitionParser(server),
           latest.get().source(),
           latest.get().since(),
           choice,
@@ -50,13 +52,13 @@ public final class UnknownPartitions {
   }
 
   private static void refuse(
-      Session copy, Catalog catalog, Lsn lsn, PromotionChoice choice, String remedy)
+      Session copy, DefinitionParser parser, Catalog catalog, Lsn lsn, PromotionChoice choice, String remedy)
       throws SQLException {
     if (catalog.parents().isEmpty()) {
       return;
     }
     List<String> parents =
-        DefinitionChoice.stored(copy, ReservedWords.of(List.of(copy)), lsn, catalog, lsn)
+        DefinitionChoice.stored(copy, parser, lsn, catalog, lsn)
             .outline()
             .undescribedParents();
     if (!choice.without().containsAll(parents)) {

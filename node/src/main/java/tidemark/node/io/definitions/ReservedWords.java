@@ -37,6 +37,9 @@ public record ReservedWords(Set<String> words) {
   public String quoteIn(String definitions) {
     ObjectNode body = Json.read(definitions, ObjectNode.class);
     Set<String> newer = unknownTo(body);
+    if (newer.isEmpty()) {
+      return definitions;
+    }
     for (Map.Entry<String, JsonNode> list : body.properties()) {
       if (list.getValue().isArray()) {
         quote(list.getKey(), list.getValue(), newer);

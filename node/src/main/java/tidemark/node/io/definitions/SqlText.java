@@ -106,6 +106,9 @@ public final class SqlText {
 
   /** Quotes each part of a name that is one of these words. */
   public static String quote(String sql, Set<String> words) {
+    if (words.stream().noneMatch(sql::contains)) {
+      return sql;
+    }
     return replaceNames(
         sql,
         name ->

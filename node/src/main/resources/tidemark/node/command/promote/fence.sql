@@ -3,6 +3,7 @@
 CREATE TABLE tidemark.promotion (
   token text NOT NULL DEFAULT gen_random_uuid(), place text NOT NULL, basis text NOT NULL,
   final_lsn pg_lsn, decision text, undone text, notes text, trusted bool, definitions_proven bool, authors text[]);
+ALTER TABLE tidemark.promotion ALTER basis SET STORAGE EXTERNAL; -- Compressing it would keep writers waiting.
 INSERT INTO tidemark.promotion (place, basis) VALUES ({place}, {basis});
 
 -- See ConversionStep. "sql" is cleared when the step is done.
@@ -10,7 +11,8 @@ CREATE TABLE tidemark.promotion_step (
   number int PRIMARY KEY, phase text NOT NULL, subject text NOT NULL, guard text NOT NULL, sql text NOT NULL,
   clear text NOT NULL, on_failure text NOT NULL, provides text[] NOT NULL, needs text[] NOT NULL,
   done bool NOT NULL DEFAULT false, put_off bool NOT NULL DEFAULT false,
-  failure text, seconds float8 NOT NULL DEFAULT 0);
+  failure text, seconds float8 NOT NULL DEFAULT 0,
+  stage int NOT NULL, reads int4[] NOT NULL, writes int4[] NOT NULL);
 SELECT tidemark.make_private('tidemark.promotion', 'tidemark.promotion_step');
 
 CREATE FUNCTION tidemark.refuse_feeding() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -40,18 +40,19 @@ BEGIN
   PERFORM tidemark.run(format('REVOKE %s FROM %I', loan, role)) FROM unnest(loans) loan;
 END $$;
 
-CREATE FUNCTION tidemark.unassumable_owners() RETURNS text LANGUAGE sql STABLE AS $$ {unassumable} $$;
+CREATE FUNCTION tidemark.unassumable_owners() RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN ({unassumable}); END $$;
 
 -- While a step runs, the role has temporary rights. They are meant for the step's statement, and not for code of that
 -- role which the statement triggers. So this event trigger counts the DDL commands in progress and allows only two: the
 -- refresh, and the statement itself.
-CREATE TABLE tidemark.ddl_depth AS SELECT 0 AS depth;
+CREATE TABLE tidemark.ddl_depth (pid int PRIMARY KEY, depth int NOT NULL);
 SELECT tidemark.make_private('tidemark.ddl_depth');
 CREATE FUNCTION tidemark.limit_ddl() RETURNS event_trigger
   LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  UPDATE tidemark.ddl_depth SET depth = depth + CASE tg_event WHEN 'ddl_command_start' THEN 1 ELSE -1 END;
-  IF (SELECT depth FROM tidemark.ddl_depth) > 2 THEN
+  UPDATE tidemark.ddl_depth SET depth = depth + CASE tg_event WHEN 'ddl_command_start' THEN 1 ELSE -1 END
+  WHERE pid = pg_backend_pid();
+  IF (SELECT depth FROM tidemark.ddl_depth WHERE pid = pg_backend_pid()) > 2 THEN
     RAISE 'a function may not run % during a promotion', tg_tag USING ERRCODE = '42501';
   END IF;
 END $$;
@@ -131,11 +132,13 @@ BEGIN
       AND NOT has_function_privilege(id, oid, 'EXECUTE');
   END IF;
   IF current_setting('is_superuser')::bool THEN
-    UPDATE tidemark.ddl_depth SET depth = (statement ^@ 'ANALYZE')::int; -- It fires no event trigger.
-    refresh := 'CREATE EVENT TRIGGER tidemark_step_start ON ddl_command_start EXECUTE FUNCTION tidemark.limit_ddl();
-      CREATE EVENT TRIGGER tidemark_step_end ON ddl_command_end EXECUTE FUNCTION tidemark.limit_ddl();
-      ALTER EVENT TRIGGER tidemark_step_start ENABLE ALWAYS; ALTER EVENT TRIGGER tidemark_step_end ENABLE ALWAYS;'
-      || refresh || 'DROP EVENT TRIGGER tidemark_step_start, tidemark_step_end;';
+    INSERT INTO tidemark.ddl_depth VALUES (pg_backend_pid(), (statement ^@ 'ANALYZE')::int) -- It fires no event trigger.
+    ON CONFLICT (pid) DO UPDATE SET depth = excluded.depth;
+    refresh := format(
+      'CREATE EVENT TRIGGER %1$s_start ON ddl_command_start EXECUTE FUNCTION tidemark.limit_ddl();
+       CREATE EVENT TRIGGER %1$s_end ON ddl_command_end EXECUTE FUNCTION tidemark.limit_ddl();
+       ALTER EVENT TRIGGER %1$s_start ENABLE ALWAYS; ALTER EVENT TRIGGER %1$s_end ENABLE ALWAYS;
+       %2$s DROP EVENT TRIGGER %1$s_start, %1$s_end;', home, refresh);
   END IF;
   PERFORM tidemark.with_schemas(role, object, statement, concat(lend, format(
     'CREATE SCHEMA %4$s; GRANT CREATE ON SCHEMA %4$s TO %1$I;

@@ -35,6 +35,20 @@ BEGIN
   RETURN true;
 END $$;
 
+-- Makes an index unique. A B-tree is stored alike either way, and the source has kept these very keys apart. Once
+-- writers have been let in, that proves nothing.
+CREATE FUNCTION tidemark.mark_unique(index regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  target regclass := (SELECT indrelid FROM pg_index WHERE indexrelid = index);
+BEGIN
+  EXECUTE format('LOCK TABLE ONLY %s', target);
+  UPDATE pg_index SET indisunique = true WHERE indexrelid = index;
+  UPDATE pg_class SET relchecks = relchecks WHERE oid = target; -- Makes sessions reload the indexes.
+  IF NOT (SELECT trusted FROM tidemark.promotion) THEN
+    EXECUTE format('REINDEX INDEX %s', index);
+  END IF;
+END $$;
+
 -- A name beside the table that no user can have foreseen.
 CREATE FUNCTION tidemark.unused_name(beside regclass) RETURNS text LANGUAGE sql
 RETURN (SELECT relnamespace::regnamespace || '._tm_' || md5(gen_random_uuid()::text) FROM pg_class WHERE oid = beside);
@@ -238,7 +252,7 @@ DECLARE
 BEGIN
   FOR change IN
   SELECT indexrelid::regclass::text FROM pg_index
-  WHERE indrelid = storage AND (NOT indisvalid OR pg_get_indexdef(indexrelid) ~ '\(tidemark_data\.')
+  WHERE indrelid = storage AND (NOT indisvalid OR indexprs IS NOT NULL AND pg_get_indexdef(indexrelid) ~ '\(tidemark_data\.')
   LOOP
     EXECUTE 'DROP INDEX ' || change;
   END LOOP;
@@ -246,15 +260,16 @@ BEGIN
   FOR change IN SELECT tgname FROM pg_trigger WHERE tgrelid = storage AND tgname = '_tm_proven' LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', change, storage);
   END LOOP;
-  FOR change IN
-  SELECT 'NO INHERIT ' || inhparent::regclass FROM pg_inherits WHERE inhrelid = storage
-  UNION ALL SELECT 'DROP CONSTRAINT _tm_restore' FROM pg_constraint WHERE conrelid = storage AND conname = '_tm_restore'
-  UNION ALL SELECT format('DROP COLUMN %I', attname) FROM pg_attribute WHERE attrelid = storage AND attname ~ '^_tm_'
-  UNION ALL VALUES ('RESET (fillfactor, vacuum_truncate, autovacuum_analyze_threshold)'),
-    (format('SET SCHEMA %I', schema)), (format('RENAME TO %I', called))
-  LOOP
-    EXECUTE format('ALTER TABLE %s %s', storage, change);
+  FOR change IN SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = storage LOOP
+    EXECUTE format('ALTER TABLE %s NO INHERIT %s', storage, change);
   END LOOP;
+  SELECT string_agg(format('DROP COLUMN %I, ', attname), '') INTO change FROM pg_attribute
+  WHERE attrelid = storage AND attname ^@ '_tm_';
+  EXECUTE format(
+    'ALTER TABLE %s DROP CONSTRAINT IF EXISTS _tm_restore, %s RESET (fillfactor, vacuum_truncate, autovacuum_analyze_threshold)',
+    storage, change);
+  EXECUTE format('ALTER TABLE %s SET SCHEMA %I', storage, schema);
+  EXECUTE format('ALTER TABLE %s RENAME TO %I', storage, called);
 END $$;
 
 -- Moves a table of versions, with its current rows and its undo, to a schema that no one else may use.

@@ -53,7 +53,9 @@ FROM (
   UNION ALL SELECT xmin FROM pg_foreign_server
   UNION ALL SELECT s.xmin FROM pg_db_role_setting s JOIN pg_database d ON d.oid = setdatabase
   WHERE datname = current_database()
-  UNION ALL SELECT xmin FROM pg_database WHERE datname = current_database()
+  -- By its content too, since a promotion closes the database between two readings.
+  UNION ALL SELECT hashtext((to_jsonb(d) - 'datallowconn' - 'datfrozenxid' - 'datminmxid')::text COLLATE "C")::oid::text::xid
+  FROM pg_database d WHERE datname = current_database()
   UNION ALL SELECT hashtext(concat_ws(' ', oid, rolname, rolsuper) COLLATE "C")::oid::text::xid FROM pg_roles
   WHERE oid IN (
     SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname = current_database())) versions

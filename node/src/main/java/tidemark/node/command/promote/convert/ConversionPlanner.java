@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import java.util.Map;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,13 +45,15 @@ public final class ConversionPlanner {
     this.session = session;
     this.promotedTables = promotedTables;
     this.steps = steps;
-    rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session));
+    boolean isSuperuser = session.queryBoolean("SELECT current_setting('is_superuser')::bool");
+    rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session), isSuperuser);
     sharedSchemas = new SharedSchemas(session, promotedTables);
     ownObjects = new OwnObjects(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
     reach = new GrantReach(promotedTables);
     queries = new QueryReach(promotedTables);
-    proofs = RowProofs.on(session, promotedTables);
+    RowProofs proofs = RowProofs.on(session, promotedTables);
+    this.proofs = proofs;
     OrderedColumns ordered = new OrderedColumns(session, promotedTables, steps);
     tables =
         new TableSteps(promotedTables, new LocalTables(session, ordered), rights, proofs, steps);
@@ -62,6 +65,7 @@ public final class ConversionPlanner {
             ownObjects,
             ordered,
             rights,
+            portability -> isSuperuser && steps.keysAreProven() && proofs.carryOver(portability),
             steps);
   }
 
@@ -85,11 +89,12 @@ public final class ConversionPlanner {
     steps.add(ConversionPhase.CONVERT, "the setting for JIT", "SELECT tidemark_data.reset_jit()");
     steps.require(ConversionPhase.OPEN, "the read-only default", ReadOnlyDefault.RESET);
     sharedSchemas.protectOwnObjects(steps);
-    add(Stage.FOUNDATION);
+    addFoundation();
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
     planClosedTables(session, promotedTables, closed, steps);
     List<List<Relation>> families = promotedTables.families();
+    steps.nextStage();
     for (List<Relation> family : families) {
       tables.convert(family);
     }
@@ -100,7 +105,7 @@ public final class ConversionPlanner {
     List<List<Relation>> openLast = addIndexes(families);
     List.of(Stage.CODE, Stage.DEFAULT, Stage.OWNED_BY, Stage.IDENTITY).forEach(this::add);
     indexes.addForMaterializedViews();
-    promotedTables.all(Constraint.class).forEach(this::add);
+    addConstraints();
     List.of(Stage.PROTECTION, Stage.POLICY, Stage.RULE, Stage.TUNING, Stage.COMMENT)
         .forEach(this::add);
     // Privileges come last: a step that runs as an owner may need one that the source has revoked.
@@ -110,9 +115,10 @@ public final class ConversionPlanner {
     for (Statement own : new CarriedObjects(session).handOver(promotedTables.all(Name.class))) {
       if (own.stage() != Stage.GRANT
           || queries.from(own.owner()).stream().noneMatch(promotedTables::isLimited)) {
-        relate(steps.add(ConversionPhase.CONVERT, own.subject(), own.sql()), own);
+        relate(steps.add(ConversionPhase.CONVERT, own.subject(), own.sql()).writes(0), own);
       }
     }
+    steps.nextStage();
     for (List<Relation> family : openLast) {
       ConversionStep step = tables.open(family, ConversionPhase.UNIQUE_INDEXES);
       foreignKeys().stream()
@@ -144,6 +150,7 @@ public final class ConversionPlanner {
         .needs(Fact.MADE, TableSteps.ALL_ROWS);
     ownObjects.note().ifPresent(steps::note);
     reportWhatCannotBe();
+    steps.nextStage();
   }
 
   /**
@@ -171,20 +178,43 @@ public final class ConversionPlanner {
         .toList();
   }
 
+  /** Only sequences are sure not to need each other. */
+  private void addFoundation() {
+    Map<Boolean, List<Statement>> areSequences =
+        statementsOf(Stage.FOUNDATION)
+            .collect(Collectors.partitioningBy(each -> each.sql().matches("(?s)CREATE (UNLOGGED )?SEQUENCE .*")));
+    for (Statement statement : areSequences.get(false)) {
+      steps.nextStage();
+      add(statement);
+    }
+    steps.nextStage();
+    areSequences.get(true).forEach(this::add);
+  }
+
+  private Stream<Statement> statementsOf(Stage stage) {
+    return promotedTables.all(Statement.class).stream().filter(each -> each.stage() == stage);
+  }
+
   private void add(Stage stage) {
-    for (Statement statement : promotedTables.all(Statement.class)) {
-      if (statement.stage() != stage || sharedSchemas.replace(statement, steps)) {
-        continue;
-      }
-      if (stage == Stage.REFRESH && refreshRunsOthersCode(statement.owner())) {
-        steps.leaveOut(
-            statement.subject(),
-            "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
-      } else {
-        ConversionPhase phase =
-            stage == Stage.REFRESH ? ConversionPhase.REFRESH : ConversionPhase.CONVERT;
-        relate(ownObjects.addStep(phase, statement, withTheRightRole(statement), steps), statement);
-      }
+    steps.nextStage();
+    statementsOf(stage).forEach(this::add);
+    steps.nextStage();
+  }
+
+  private void add(Statement statement) {
+    if (sharedSchemas.replace(statement, steps)) {
+      return;
+    }
+    String sql = withTheRightRole(statement);
+    if (statement.stage() != Stage.REFRESH) {
+      relate(ownObjects.addStep(ConversionPhase.CONVERT, statement, sql, steps), statement);
+    } else if (refreshRunsOthersCode(statement.owner())) {
+      steps.leaveOut(
+          statement.subject(),
+          "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
+    } else {
+      // In their order, since one materialized view may read another.
+      relate(steps.add(ConversionPhase.REFRESH, statement.subject(), sql).writes(0), statement);
     }
   }
 
@@ -253,11 +283,13 @@ public final class ConversionPlanner {
     };
   }
 
-  private void add(Constraint constraint) {
-    if (constraint.kind() == Constraint.Kind.FOREIGN_KEY) {
-      addForeignKey(constraint);
-    } else {
-      addCheck(constraint);
+  /** A domain's check locks the tables that use it. */
+  private void addConstraints() {
+    for (Constraint.Kind kind : Constraint.Kind.values()) {
+      steps.nextStage();
+      promotedTables.all(Constraint.class).stream()
+          .filter(each -> each.kind() == kind)
+          .forEach(kind == Constraint.Kind.FOREIGN_KEY ? this::addForeignKey : this::addCheck);
     }
   }
 
@@ -292,6 +324,7 @@ public final class ConversionPlanner {
     return steps
         .add(phase, constraint.subject(), sql)
         .of(constraint.owner())
+        .writes(constraint.kind() == Constraint.Kind.CHECK ? constraint.owner() : constraint.referenced())
         .uses(constraint.definition())
         .onFailure(OnFailure.ACCEPT_DUPLICATE);
   }
@@ -328,7 +361,7 @@ public final class ConversionPlanner {
             .add(
                 ConversionPhase.FOREIGN_KEYS,
                 "validating " + key.subject(),
-                rights.alter(key.owner(), key.validate()))
+                rights.refer(key.owner(), key.referenced(), key.validate()))
             .of(key.owner());
       }
     }

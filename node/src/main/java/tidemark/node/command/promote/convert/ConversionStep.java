@@ -47,6 +47,7 @@ public final class ConversionStep {
    * @param guard SQL that fails if the step would meet an object that is not the source's
    * @param clear if not empty, the step cannot run in a transaction, and this SQL cleans up after a
    *     partial run
+   * @param stage with {@code reads} and {@code writes}, what a {@code StepSchedule} goes by
    */
   record Row(
       int number,
@@ -58,12 +59,15 @@ public final class ConversionStep {
       OnFailure onFailure,
       Set<String> provides,
       Set<String> needs,
-      String failure) {}
+      String failure, int stage, Set<Integer> reads, Set<Integer> writes) {}
 
   private final int number;
   private final ConversionPhase phase;
   private final String subject;
+  private int stage;
   private String sql;
+  private final Set<Integer> written = new LinkedHashSet<>();
+  private final Set<Integer> writtenAlone = new LinkedHashSet<>();
   private final Set<Integer> created = new LinkedHashSet<>();
   private final Set<String> provides = new LinkedHashSet<>();
   private final Set<String> needs = new LinkedHashSet<>();
@@ -76,7 +80,8 @@ public final class ConversionStep {
   private OnFailure onFailure = OnFailure.GO_ON;
   private String failure;
 
-  ConversionStep(int number, ConversionPhase phase, String subject, String sql) {
+  ConversionStep(int number, ConversionPhase phase, int stage, String subject, String sql) {
+    this.stage = stage;
     this.number = number;
     this.phase = phase;
     this.subject = subject;
@@ -86,7 +91,28 @@ public final class ConversionStep {
   /** The step alters this object, and so needs it. */
   public ConversionStep of(int id) {
     object = id;
-    return needs(Fact.MADE, id).provides(Fact.SETTLED, id);
+    return writes(id).needs(Fact.MADE, id).provides(Fact.SETTLED, id);
+  }
+
+  /**
+   * The step changes or locks this object, and the tables below it. Steps that name no object run
+   * one after the other.
+   */
+  ConversionStep writes(int id) {
+    written.add(id);
+    return this;
+  }
+
+  /** Like {@link #writes}, without the tables below. */
+  ConversionStep writesOnly(int id) {
+    writtenAlone.add(id);
+    return this;
+  }
+
+  /** The step waits for all others of its stage. */
+  ConversionStep afterItsStage() {
+    stage++;
+    return this;
   }
 
   public static boolean lacksOnlyWhilePutOff(String fact) {
@@ -95,7 +121,7 @@ public final class ConversionStep {
 
   ConversionStep creates(int id) {
     created.add(id);
-    return provides(Fact.MADE, id);
+    return writes(id).provides(Fact.MADE, id);
   }
 
   /** The step has this text of the source's, and so needs what that names. */
@@ -154,9 +180,13 @@ public final class ConversionStep {
   }
 
   /** {@code planned} are the objects that some step creates. */
-  Row row(SourceNames names, Set<Integer> planned, Set<Integer> awaitedFunctions) {
+  Row row(PromotedTables tables, SourceNames names, Set<Integer> planned, Set<Integer> awaitedFunctions) {
     Set<String> needed = new LinkedHashSet<>(needs);
     List<SourceNames.Claim> claims = new ArrayList<>();
+    Set<Integer> reads = new LinkedHashSet<>();
+    Set<Integer> writes = new LinkedHashSet<>(written.isEmpty() ? Set.of(0) : written);
+    writes.addAll(writtenAlone);
+    written.forEach(id -> tables.withDescendants(id).forEach(below -> writes.add(below.owner())));
     Set<List<String>> seen = new LinkedHashSet<>();
     for (int id : created) {
       names.of(id).stream().filter(seen::add).forEach(n -> claims.add(names.claim(n, id, false)));
@@ -169,6 +199,7 @@ public final class ConversionStep {
                       (each.kind() == Name.Namespace.RELATION && planned.contains(each.owner()))
                           || awaitedFunctions.contains(each.owner()))
               .toList();
+      names.objectsNamed(name).forEach(each -> reads.add(each.owner()));
       if (!seen.add(name)) {
         continue;
       } else if (!namesMayBeMissing) {
@@ -192,6 +223,6 @@ public final class ConversionStep {
         onFailure,
         provides,
         needed,
-        failure);
+        failure, stage, reads, writes);
   }
 }

@@ -27,9 +27,12 @@ public final class ConversionSteps {
   private final Certainty certainty;
   private final SourceNames names;
   private final boolean hasAllDdl;
+  private final PromotedTables tables;
+  private int stage;
 
   public ConversionSteps(DefinitionChoice definitions) {
     certainty = definitions.certainty();
+    tables = definitions.outline();
     names = new SourceNames(definitions.outline());
     hasAllDdl = definitions.hasAllDdl();
     if (!hasAllDdl) {
@@ -57,9 +60,19 @@ public final class ConversionSteps {
     return certainty == Certainty.EXACT;
   }
 
+  /** Whether the rows are known to obey the unique indexes of the definitions. */
+  boolean keysAreProven() {
+    return certainty != Certainty.UNKNOWN && hasAllDdl;
+  }
+
+  /** The steps that are added from now on wait for all earlier ones of their phase. */
+  public void nextStage() {
+    stage += 2; // The one between is for ConversionStep.afterItsStage.
+  }
+
   /** Adds a step that is reported as left out if it fails. */
   public ConversionStep add(ConversionPhase phase, String subject, String sql) {
-    ConversionStep step = new ConversionStep(steps.size(), phase, subject, sql);
+    ConversionStep step = new ConversionStep(steps.size(), phase, stage, subject, sql);
     steps.add(step);
     return step;
   }
@@ -102,20 +115,23 @@ public final class ConversionSteps {
     notes.add(sentence);
   }
 
-  public void store(Session session) throws SQLException {
+  List<ConversionStep.Row> rows() {
     Set<Integer> planned =
         steps.stream().flatMap(step -> step.created().stream()).collect(Collectors.toSet());
+    return steps.parallelStream()
+        .filter(step -> !withdrawn.contains(step))
+        .map(step -> step.row(tables, names, planned, awaitedFunctions))
+        .toList();
+  }
+
+  public void store(Session session) throws SQLException {
     session.call(
         """
-        INSERT INTO tidemark.promotion_step (number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure)
-        SELECT number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure
+        INSERT INTO tidemark.promotion_step (number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure, stage, reads, writes)
+        SELECT number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure, stage, reads, writes
         FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
         """,
-        Json.write(
-            steps.stream()
-                .filter(step -> !withdrawn.contains(step))
-                .map(step -> step.row(names, planned, awaitedFunctions))
-                .toList()));
+        Json.write(rows()));
     session.call(
         "UPDATE tidemark.promotion SET notes = ?, trusted = ?, definitions_proven = ?",
         Json.write(notes),

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.DefinitionParser;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -34,8 +35,12 @@ public record DefinitionChoice(
 
   /** For definitions that were read from a source which had stopped writing. */
   public static DefinitionChoice exact(Catalog catalog, String body) {
+    return exact(catalog, Definitions.parse(body));
+  }
+
+  public static DefinitionChoice exact(Catalog catalog, Definitions body) {
     return new DefinitionChoice(
-        new PromotedTables(catalog, Definitions.parse(body)),
+        new PromotedTables(catalog, body),
         Certainty.EXACT,
         true,
         Optional.empty());
@@ -47,12 +52,10 @@ public record DefinitionChoice(
    * @param catalogSince the commit that made the catalog of the final LSN
    */
   public static DefinitionChoice stored(
-      Session copy, ReservedWords reserved, Lsn finalLsn, Catalog catalog, Lsn catalogSince)
+      Session copy, DefinitionParser parser, Lsn finalLsn, Catalog catalog, Lsn catalogSince)
       throws SQLException {
-    return new StoredDefinitions(copy)
-        .at(finalLsn, catalog.source().definers())
-        .map(known -> of(known, reserved.quoteIn(known.body()), finalLsn, catalog, catalogSince))
-        .orElseGet(() -> neverRead(catalog));
+    Optional<KnownDefinitions> known = new StoredDefinitions(copy).at(finalLsn, catalog.source().definers());
+    return known.isEmpty() ? neverRead(catalog) : of(known.get(), parser.parse(known.get().body()), finalLsn, catalog, catalogSince);
   }
 
   static DefinitionChoice neverRead(Catalog catalog) {
@@ -66,12 +69,12 @@ public record DefinitionChoice(
   }
 
   static DefinitionChoice of(
-      KnownDefinitions known, String body, Lsn finalLsn, Catalog catalog, Lsn catalogSince) {
+      KnownDefinitions known, Definitions body, Lsn finalLsn, Catalog catalog, Lsn catalogSince) {
     DefinitionReading reading = known.reading();
     if (reading.isExactAt(finalLsn) && known.areAsRead() && known.hasAllDdl()) {
       return exact(catalog, body);
     }
-    PromotedTables tables = new PromotedTables(catalog, Definitions.parse(body));
+    PromotedTables tables = new PromotedTables(catalog, body);
     boolean hasAllDdl = known.hasAllDdl() && !tables.hasOutdatedNames();
     boolean sameTables =
         tables.mismatches().isEmpty()

@@ -1,5 +1,10 @@
 package tidemark.node.command.promote.convert;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import tidemark.node.io.definitions.Definitions.Portability;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,12 +27,12 @@ import tidemark.node.io.replica.layout.TableLayout;
 
 /**
  * The steps that give tables their indexes. Most already exist and only need renaming. But the
- * replica enforces uniqueness only for the key, so the other unique indexes have to be built.
+ * replica enforces uniqueness only for the key, so the other unique indexes have to be marked as such, or else built.
  */
 final class IndexSteps {
   /** An index of the table of current rows, under the name that it has once the table has moved. */
   private record Existing(
-      String name, boolean unique, String method, boolean callsRenamedFunction) {}
+      String name, boolean unique, String method, boolean callsRenamedFunction, boolean mayBeMarked) {}
 
   private final PromotedTables promotedTables;
   private final OwnerRights rights;
@@ -45,6 +50,7 @@ final class IndexSteps {
    */
   private final Set<String> builtLate = new HashSet<>();
 
+  /** {@code isProof} says for which indexes the source's uniqueness counts here. */
   IndexSteps(
       Session session,
       PromotedTables promotedTables,
@@ -52,6 +58,7 @@ final class IndexSteps {
       OwnObjects ownObjects,
       OrderedColumns ordered,
       OwnerRights rights,
+      Predicate<Portability> isProof,
       ConversionSteps steps)
       throws SQLException {
     this.promotedTables = promotedTables;
@@ -59,6 +66,7 @@ final class IndexSteps {
     this.steps = steps;
     indexes.forEach(index -> byName.put(index.qualifiedName(), index));
     byOwner = indexes.stream().collect(Collectors.groupingBy(Index::owner));
+    ListMultimap<Integer, Existing> existing = existing(session, ownObjects, isProof);
     for (Index index : indexes) {
       Optional<Table> table = promotedTables.table(index.owner());
       if (table.isPresent()) {
@@ -67,7 +75,7 @@ final class IndexSteps {
               index.owner(),
               ordered.has(table.get())
                   ? new ArrayList<>()
-                  : existing(session, table.get(), ownObjects));
+                  : existing.get(index.owner()));
         }
         match(index, extraIndexes.get(index.owner()));
       }
@@ -75,7 +83,7 @@ final class IndexSteps {
   }
 
   private void match(Index index, List<Existing> candidates) {
-    Optional<Existing> same = candidates.stream().filter(each -> matches(each, index)).findFirst();
+    Optional<Existing> same = candidates.stream().filter(each -> matches(each, index)).min(Comparator.comparing(each -> each.unique() != index.unique()));
     if (same.isPresent()) {
       candidates.remove(same.get());
       found.put(index, same.get());
@@ -152,7 +160,7 @@ final class IndexSteps {
       create(
           index,
           ConversionPhase.CONVERT,
-          "ALTER INDEX %s RENAME TO %s".formatted(found.get(index).name(), index.name()));
+          "ALTER INDEX %s RENAME TO %s".formatted(found.get(index).name(), index.name()) + (found.get(index).unique() == index.unique() ? "" : "; " + TableSteps.call("mark_unique", index.qualifiedName())));
       complete(index, ConversionPhase.CONVERT);
     } else if (isLate(index.qualifiedName())) {
       build(index, ConversionPhase.UNIQUE_INDEXES);
@@ -177,8 +185,8 @@ final class IndexSteps {
   private static boolean matches(Existing existing, Index index) {
     return !index.exclusion()
         && !existing.callsRenamedFunction()
-        && existing.unique() == index.unique()
-        && comparable(existing.method()).equals(comparable(index.method()));
+        && (existing.unique() == index.unique() || (index.unique() && existing.mayBeMarked()))
+        && (existing.method().equals(index.method()) || comparable(existing.method()).equals(comparable(index.method())));
   }
 
   private static String comparable(String method) {
@@ -208,6 +216,7 @@ final class IndexSteps {
               phase,
               "constraint " + index.qualifiedName(),
               addConstraint(index, kind + " USING INDEX " + index.name() + timing))
+          .writes(index.owner())
           .needs(Fact.MADE, index.qualifiedName());
     }
     attach(index, phase);
@@ -220,31 +229,44 @@ final class IndexSteps {
               phase,
               "attaching " + index.qualifiedName(),
               rights.link(byName.get(index.parent()).owner(), index.owner(), index.attach()))
+          .writes(index.owner())
+          // The last one has to see the others, to find the whole index valid.
+.writesOnly(root(index).owner())
           .needs(Fact.MADE, index.qualifiedName())
           .needs(Fact.MADE, index.parent());
     }
+  }
+
+  private Index root(Index index) {
+    return byName.containsKey(index.parent()) ? root(byName.get(index.parent())) : index;
   }
 
   private String addConstraint(Index index, String definition) {
     return rights.alter(index.owner(), index.addConstraint(definition));
   }
 
-  private static List<Existing> existing(Session session, Table table, OwnObjects ownObjects)
+  /** By table. */
+  private ListMultimap<Integer, Existing> existing(Session session, OwnObjects ownObjects, Predicate<Portability> isProof)
       throws SQLException {
-    return session.list(
-        """
-        SELECT quote_ident(relname), indisunique, substring(pg_get_indexdef(indexrelid) FROM ' USING (.*)'),
-          indexrelid IN (SELECT objid FROM pg_depend
-            WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_proc'::regclass AND refobjid::int8 = ANY (?::int8[]))
-        FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = ?::regclass AND indisvalid ORDER BY indexrelid
-        """,
-        row ->
-            new Existing(
-                Sql.name(table.schema()) + "." + row.getString(1),
-                row.getBoolean(2),
-                row.getString(3),
-                row.getBoolean(4)),
-        ownObjects.renamedFunctions(),
-        new TableLayout(table).current());
+    Map<String, Table> byStorage = new HashMap<>();
+    byOwner.keySet().forEach(id -> promotedTables.table(id).ifPresent(table -> byStorage.put(new TableLayout(table).name("current"), table)));
+    ListMultimap<Integer, Existing> existing = ArrayListMultimap.create();
+    session.list(
+        Sql.load(getClass(), "storage-indexes.sql"),
+        row -> {
+          Table table = byStorage.get(row.getString(1));
+          String definition = row.getString(4); // Null if a replica has just dropped it.
+          return table != null && definition != null && existing.put(
+              table.id(),
+              new Existing(
+                Sql.name(table.schema()) + "." + row.getString(2),
+                row.getBoolean(3),
+                definition.substring(definition.indexOf(" USING ") + " USING ".length()),
+                row.getBoolean(5),
+                isProof.test(Portability.valueOf(row.getString(6)))
+                    && table.columns().stream().noneMatch(Table.Column::isKeptAsText)));
+        },
+        (Object) ownObjects.renamedFunctions());
+    return existing;
   }
 }

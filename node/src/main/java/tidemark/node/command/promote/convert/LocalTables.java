@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import java.util.Set;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,8 +16,33 @@ import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** Makes the storage of a table's current rows the table itself. */
-record LocalTables(Session session, OrderedColumns ordered) {
+final class LocalTables {
+  /** Scanning a table of this size takes as long as the DDL that avoids a scan. */
+  private static final int SMALL_BYTES = 256 << 10;
+
   private record Stored(String type, boolean generated) {}
+
+  private final Session session;
+  private final OrderedColumns ordered;
+
+  /** By the name of the storage, and of the column. */
+  private final Map<String, Map<String, Stored>> columns = new HashMap<>();
+
+  private final Set<String> small;
+  private final Map<String, String> typeNames = new HashMap<>();
+
+  LocalTables(Session session, OrderedColumns ordered) throws SQLException {
+    this.session = session;
+    this.ordered = ordered;
+    String isStorage = "relnamespace = 'tidemark_data'::regnamespace AND relname ^@ 'current_' AND relkind = 'r'";
+    session.list(
+        "SELECT relname, attname, format_type(atttypid, atttypmod), attgenerated <> ''"
+            + " FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND " + isStorage,
+        row -> columns.computeIfAbsent(row.getString(1), unused -> new HashMap<>())
+            .put(row.getString(2), new Stored(row.getString(3), row.getBoolean(4))));
+    small = Set.copyOf(session.texts(
+        "SELECT relname FROM pg_class WHERE CASE WHEN %s THEN pg_relation_size(oid) <= ? END".formatted(isStorage), SMALL_BYTES));
+  }
 
   /** The SQL that puts it under its own name, once that is free. */
   String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
@@ -29,9 +55,8 @@ record LocalTables(Session session, OrderedColumns ordered) {
                 Sql.literal(table.schema()),
                 Sql.literal(table.name())));
     List<Column> imitated = new ArrayList<>();
-    Map<String, Stored> columns = stored(table);
     for (Column column : relation.columns()) {
-      Optional<Stored> stored = Optional.ofNullable(columns.get(column.unquoted()));
+      Optional<Stored> stored = Optional.ofNullable(stored(table).get(column.unquoted()));
       noteWidening(relation, column, stored, steps);
       if (column.generated().isEmpty()) {
         continue;
@@ -92,6 +117,10 @@ record LocalTables(Session session, OrderedColumns ordered) {
         : List.of(column.declaration());
   }
 
+  boolean isSmall(Table table) {
+    return small.contains(new TableLayout(table).name("current"));
+  }
+
   /** The SQL that removes what Tidemark kept beside it. */
   String clear(Table table) {
     return new TableLayout(table).drop();
@@ -104,21 +133,18 @@ record LocalTables(Session session, OrderedColumns ordered) {
 
   /** A source may spell a type in another way than this server does. */
   private boolean isOfType(Column column, Stored stored) throws SQLException {
-    return column.type().startsWith(stored.type())
-        || session.queryBoolean(
-            "SELECT format_type(to_regtype(?), NULL) = ?",
-            column.type().replaceFirst(" COLLATE .*", ""),
-            stored.type());
+    if (column.type().startsWith(stored.type())) {
+      return true;
+    } else if (!typeNames.containsKey(column.type())) {
+      String type = column.type().replaceFirst(" COLLATE .*", "");
+      typeNames.put(column.type(), session.text("SELECT format_type(to_regtype(?), NULL)", type));
+    }
+    return stored.type().equals(typeNames.get(column.type()));
   }
 
   /** By name. A virtual column is not among them. */
-  private Map<String, Stored> stored(Table table) throws SQLException {
-    Map<String, Stored> columns = new HashMap<>();
-    session.list(
-        "SELECT attname, format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute WHERE attrelid = ?::regclass",
-        row -> columns.put(row.getString(1), new Stored(row.getString(2), row.getBoolean(3))),
-        new TableLayout(table).current());
-    return columns;
+  private Map<String, Stored> stored(Table table) {
+    return columns.getOrDefault(new TableLayout(table).name("current"), Map.of());
   }
 
   /** Triggers fire in the order of their names, and generated columns are computed last. */

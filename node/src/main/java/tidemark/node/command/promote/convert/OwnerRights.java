@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import java.util.HashMap;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -18,17 +19,23 @@ import tidemark.node.io.definitions.Definitions.Relation;
  * <p>PostgreSQL evaluates users' expressions in more places than can be listed: when it opens a
  * partitioned table, parses a literal of a domain's array, or merely looks at a check. So every
  * statement that has an expression, or alters a table that may have one, goes through here. See
- * {@code run-as.sql}.
+ * {@code run-as.sql}. Only a {@link HarmlessText} may do without.
  *
  * <p>An object whose owner has Tidemark's rights may still use a function or a domain of a role
  * that does not. It is then <em>lent</em> to that role for each step.
  */
 final class OwnerRights {
+  private static final String AS_CODE = ", code => true";
+
   private final PromotedTables promotedTables;
   private final Map<Integer, List<Author>> authors;
+  private final Map<Integer, String> arguments = new HashMap<>();
+  private final boolean isSuperuser;
 
   /** {@code trusted} are the roles that have Tidemark's rights on this server anyway. */
-  OwnerRights(PromotedTables promotedTables, Set<String> trusted) {
+  OwnerRights(PromotedTables promotedTables, Set<String> trusted, boolean isSuperuser) {
+    this.isSuperuser = isSuperuser;
+    promotedTables.names().forEach(name -> arguments.put(name.owner(), name.arguments()));
     this.promotedTables = promotedTables;
     authors =
         promotedTables.all(Author.class).stream()
@@ -101,9 +108,23 @@ final class OwnerRights {
 
   /** Like {@link #define}, for a statement that creates the view or function. */
   String defineNew(int object, String sql) {
-    return wrap(object, promotedTables.withDescendants(object), sql, ", code => true")
+    Optional<Author> owner = author(object).filter(Author::owns);
+    Optional<String> created = owner.flatMap(it -> harmlesslyCreated(it, sql));
+    if (created.isPresent()) {
+      String options = ", '{}', code => true, creates => " + Sql.literal(created.get());
+      return call("run_harmless", owner.get(), owner.get().name(), sql, options);
+    }
+    return wrap(object, promotedTables.withDescendants(object), sql, AS_CODE)
         .map(wrapped -> wrapped + restoreOwnership(object))
         .orElse("SELECT tidemark.run(" + Sql.literal(sql) + ")");
+  }
+
+  /** The view or routine, as {@code ALTER} names it. */
+  private Optional<String> harmlesslyCreated(Author owner, String sql) {
+    if (HarmlessText.createsRoutine(sql)) {
+      return Optional.of("ROUTINE %s(%s)".formatted(owner.name(), arguments.get(owner.owner())));
+    }
+    return HarmlessText.createsView(sql) ? Optional.of("VIEW " + owner.name()) : Optional.empty();
   }
 
   /** Wraps a statement that needs to own both tables, and may create something beside the first. */
@@ -132,14 +153,14 @@ final class OwnerRights {
         .map(
             author ->
                 "%s; ALTER TABLE %s OWNER TO CURRENT_USER"
-                    .formatted(call(author, table.name(), sql, ""), table.name()))
+                    .formatted(call("run_as", author, table.name(), sql, ""), table.name()))
         .orElse(sql);
   }
 
-  /** For {@code ALTER ... OWNER TO}, which needs the new owner to be allowed into the schema. */
+  /** For {@code ALTER ... OWNER TO}, which needs a superuser, or that the new owner is allowed into the schema. */
   String handOver(int object, String sql) {
     return author(object)
-        .filter(Author::owns)
+        .filter(author -> author.owns() && !isSuperuser)
         .map(author -> TableSteps.call("with_schemas", author.role(), nameOf(object), "", sql))
         .orElse(sql);
   }
@@ -173,12 +194,12 @@ final class OwnerRights {
   private Optional<String> wrap(int object, List<Relation> tables, String sql, String options) {
     String lent = ", tables => " + array(tables.stream().map(Relation::name));
     return authorOf(object, tables)
-        .map(author -> call(author, nameOf(object), sql, lent + options));
+        .map(author -> call(!options.equals(AS_CODE) && !tables.isEmpty() && HarmlessText.changesTable(sql) ? "run_harmless" : "run_as", author, nameOf(object), sql, lent + options));
   }
 
-  private static String call(Author author, String object, String sql, String options) {
-    return "SELECT tidemark.run_as(%s, %s, %s%s)"
-        .formatted(Sql.literal(author.role()), Sql.literal(object), Sql.literal(sql), options);
+  private static String call(String function, Author author, String object, String sql, String options) {
+    return "SELECT tidemark.%s(%s, %s, %s%s)"
+        .formatted(function, Sql.literal(author.role()), Sql.literal(object), Sql.literal(sql), options);
   }
 
   private Optional<Author> authorOf(int object, List<Relation> tables) {

@@ -43,6 +43,7 @@ public final class PromotedTables {
   private final Supplier<Set<Integer>> limitedInDefinitions =
       Suppliers.memoize(() -> LimitedTables.inDefinitionsOf(this));
   private final Definitions definitions;
+  private final Map<Class<?>, List<Item>> byKind;
   private final Map<Integer, Table> tables = new HashMap<>();
   private final Map<Integer, Relation> kept = new LinkedHashMap<>();
   private final Map<Integer, Relation> leftOut = new LinkedHashMap<>();
@@ -107,6 +108,7 @@ public final class PromotedTables {
             reading.items().stream()
                 .filter(item -> item instanceof Author || !outdated.contains(item.owner()))
                 .toList());
+    byKind = definitions.items().stream().filter(item -> !leftOut.containsKey(item.owner())).collect(Collectors.groupingBy(Object::getClass));
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
@@ -233,7 +235,7 @@ public final class PromotedTables {
 
   /** The definitions of one kind, except those of tables that are left out. */
   public <T extends Item> List<T> all(Class<T> kind) {
-    return definitions.all(kind).stream().filter(i -> !leftOut.containsKey(i.owner())).toList();
+    return byKind.getOrDefault(kind, List.of()).stream().map(kind::cast).toList();
   }
 
   /** The names of all the source's objects, those of tables that are left out too. */
@@ -389,6 +391,9 @@ public final class PromotedTables {
 
   /** Empty unless it is a table that the promoted database gets. */
   public List<Relation> withDescendants(int id) {
+    if (!children.containsKey(id)) {
+      return relation(id).stream().toList();
+    }
     Set<Relation> found = new LinkedHashSet<>(relation(id).stream().toList());
     children
         .getOrDefault(id, List.of())

@@ -79,6 +79,7 @@ final class StandIns {
           .of(statement.owner())
           .needs(Fact.OWNED, statement.owner());
     }
+    steps.nextStage();
     for (String role : roles) {
       steps
           .add(

@@ -52,10 +52,10 @@ record TableSteps(
           steps.add(
               ConversionPhase.CONVERT,
               hasRows(family.get(0)) ? "the inheritance from " + root : "table " + root,
-              join);
+              join).afterItsStage();
       withRows.forEach(
           relation ->
-              step.needs(Fact.MADE, relation.owner()).provides(Fact.SETTLED, relation.owner()));
+              step.writes(relation.owner()).needs(Fact.MADE, relation.owner()).provides(Fact.SETTLED, relation.owner()));
       for (Relation relation : others) {
         step.creates(relation.owner()).uses(empty(relation));
         listMissingColumns(relation);
@@ -170,7 +170,7 @@ record TableSteps(
                 .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name())
                 .collect(Collectors.joining("; ")));
     family.stream().filter(this::hasRows).forEach(each -> step.needs(Fact.MADE, each.owner()));
-    family.forEach(each -> step.needs(Fact.SETTLED, each.owner()));
+    family.forEach(each -> step.writes(each.owner()).needs(Fact.SETTLED, each.owner()));
     return step;
   }
 
@@ -189,11 +189,11 @@ record TableSteps(
 
   /**
    * PostgreSQL scans a table to validate a constraint, unless a valid check implies it. So we add
-   * such a check, {@code _tm_given}, and mark it as valid without a scan if we are allowed to.
+   * such a check, {@code _tm_given}, and mark it as valid without a scan if we are allowed to. For a small table, the scan is quicker.
    */
   private String withoutScan(
       Relation relation, String addCheck, String statement, UnaryOperator<String> asOwner) {
-    if (!hasRows(relation)) {
+    if (outline.table(relation.owner()).map(home::isSmall).orElse(true)) {
       return asOwner.apply(statement);
     }
     return String.join(
@@ -207,7 +207,7 @@ record TableSteps(
   /** Children first: a parent passes NOT NULL on, and would scan those that lack it. */
   void forbidNulls(List<Relation> family) throws SQLException {
     for (Relation relation : Lists.reverse(family)) {
-      Set<String> nullable = nullableBelow(relation.owner(), family);
+      Set<String> nullable = nullableBelow(relation.owner());
       forbidNulls(relation, column -> !nullable.contains(column), "", "_tm_not_null");
       for (Column column : relation.columns()) {
         if (nullable.contains(column.name())) {
@@ -255,20 +255,15 @@ record TableSteps(
     if (family.size() < 2 || family.get(0).isPartitioned()) {
       return false;
     }
-    return nullableBelow(statement.owner(), family).stream()
+    return nullableBelow(statement.owner()).stream()
         .flatMap(quoted -> Stream.of(quoted, SqlText.unquoted(quoted)))
         .anyMatch(name -> statement.sql().contains(" ALTER " + name + " SET NOT NULL;"));
   }
 
   /** A parent keeps such a column's NOT NULL to itself. A partition cannot do without it. */
-  private Set<String> nullableBelow(int parent, List<Relation> family) {
-    List<Integer> members =
-        outline.rowsOf(parent).stream()
-            .map(Table::id)
-            .filter(id -> id != parent && outline.table(parent).isPresent())
-            .toList();
-    return family.stream()
-        .filter(member -> members.contains(member.owner()))
+  private Set<String> nullableBelow(int parent) {
+    return outline.withDescendants(parent).stream()
+        .filter(member -> member.owner() != parent && hasRows(member) && outline.table(parent).isPresent())
         .flatMap(member -> member.columns().stream())
         .filter(column -> !column.notNull())
         .map(Column::name)

@@ -1,5 +1,5 @@
 -- Fails if a stranger holds one of the names, or could still take one that a step is about to use.
--- If the holders have to "stay", it also fails if an earlier call in this transaction found others: once an object has
+-- If the holders have to "stay", it also fails if the step's first call found others: once an object has
 -- been given an owner, that no longer shows who made it.
 CREATE FUNCTION tidemark.check_names(claims json, stay bool) RETURNS void
   LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
@@ -20,6 +20,6 @@ BEGIN
     IF current_setting('tidemark.holders', true) NOT IN ('', held::text) THEN
       RAISE 'another object has taken its name meanwhile' USING ERRCODE = '42501';
     END IF;
-    PERFORM set_config('tidemark.holders', held::text, true);
+    PERFORM set_config('tidemark.holders', CASE WHEN current_setting('tidemark.holders', true) <> '' THEN '' ELSE held::text END, true);
   END IF;
 END $$;
