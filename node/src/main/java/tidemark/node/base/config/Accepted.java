@@ -34,6 +34,8 @@ public record Accepted(List<String> entries) {
      * is.
      */
     MOVED_REPLICA("HOST:PORT/DATABASE"),
+    /** A replica that will not be promoted, and so gets no warning that a promotion would fail. */
+    NO_PROMOTION(""),
     /** A parent that lacks the rows of its excluded partitions or children. */
     PARTIAL("PARENT"),
     /** A role on the replica that is no superuser, and so cannot install every guard. */

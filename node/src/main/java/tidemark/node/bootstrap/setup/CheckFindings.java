@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.setup;
 
+import tidemark.node.io.promotion.PromotionReadiness;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -112,6 +113,9 @@ public record CheckFindings(
         for (Copy copy : site.copies()) {
           visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
         }
+      }
+      if (errors.isEmpty()) {
+        warnings.addAll(PromotionReadiness.warnings(config));
       }
       leftovers();
       nodes();

@@ -1,5 +1,6 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.command.promote.DryRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ import tidemark.node.role.SameReplicatorCheck;
     },
     footer = {
       "%nExamples:",
+      "  tidemark promote --dry-run       # says what would happen",
       "  tidemark promote                 # stops the source's writers; loses nothing",
       "  tidemark promote --source-lost   # after a disaster"
     })
@@ -81,6 +83,11 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
           "Promote although this closed table is missing. Repeat it for each, as schema.table.")
   private List<String> withoutTables = List.of();
 
+  @Option(
+      names = "--dry-run",
+      description = "Change nothing: list the obstacles, what would be left out, and the time to expect.")
+  private boolean dryRun;
+
   @Mixin private AcceptOption accept;
   @Mixin private ConfirmationPrompt confirmation;
 
@@ -103,6 +110,11 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
             sourceLost,
             choice,
             acceptOldGrants);
+    if (dryRun) {
+      DryRun.Forecast forecast = DryRun.of(request);
+      System.out.println(replicator.json ? Json.write(forecast) : forecast.text());
+      return forecast.problems().isEmpty() ? 0 : 1;
+    }
     UpgradeForPromotion.run(servers, id, sourceLost, choice, confirmation);
     PromotionReport report = Promotion.run(request, System.err::println, this);
     System.out.println(replicator.json ? Json.write(report) : report.text());

@@ -50,9 +50,13 @@ final class BatchSessions {
     this.scope = scope;
     this.server = server;
     token = server.token();
-    count = (int) Math.max(1, Math.min(MOST_SESSIONS, server.session().number(SESSIONS)));
+    count = countOn(server.session());
     long objects = LockBudget.locksOfBatches(server.session()) / LOCKS_PER_OBJECT;
     batchSize = (int) Math.max(1, Math.min(LARGEST_BATCH, objects / count));
+  }
+
+  static int countOn(Session session) throws SQLException {
+    return (int) Math.max(1, Math.min(MOST_SESSIONS, session.number(SESSIONS)));
   }
 
   int count() {

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote;
 
+import tidemark.node.io.promotion.PromotionReadiness;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,42 +114,34 @@ final class OldSource implements AutoCloseable {
 
   /** Changes nothing. */
   void checkCanStop() throws SQLException {
-    if (!mayStopWriters()) {
-      throw new ProblemException(
-          "Tidemark's role may not stop the source's writers",
-          "The role has to own the database, and to be a member of pg_signal_backend and pg_read_all_stats.",
-          "Have an administrator run this, and try again: ALTER DATABASE %s OWNER TO %s; GRANT pg_signal_backend, pg_read_all_stats TO %<s;"
-              .formatted(
-                  Sql.name(uri.database()), Sql.name(session.text("SELECT session_user::text"))));
-    }
-    checkOnlyClientsWrite();
+    refuseFor(obstaclesToStopping());
   }
 
-  private boolean mayStopWriters() throws SQLException {
-    return session.queryBoolean(
-        """
-        SELECT pg_has_role(datdba, 'USAGE') AND pg_has_role('pg_signal_backend', 'USAGE') AND pg_has_role('pg_read_all_stats', 'USAGE')
-        FROM pg_database WHERE datname = current_database()
-        """);
-  }
-
-  private void checkOnlyClientsWrite() throws SQLException {
+  List<Problem> obstaclesToStopping() throws SQLException {
+    List<Problem> obstacles = new ArrayList<>(PromotionReadiness.lackOfRightsToStop(session).stream().toList());
     List<String> subscriptions =
         session.texts(
             "SELECT subname::text FROM pg_subscription JOIN pg_database d ON d.oid = subdbid"
                 + " WHERE subenabled AND datname = current_database()");
     if (!subscriptions.isEmpty()) {
-      throw new ProblemException(
+      obstacles.add(new Problem(
           "the source has enabled subscriptions: " + String.join(", ", subscriptions),
           "The promoted database will not have them, and what they bring would be lost.",
-          "Run ALTER SUBSCRIPTION ... DISABLE for each, and try again.");
+          "Run ALTER SUBSCRIPTION ... DISABLE for each, and try again."));
     }
     if (session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())")) {
-      throw new ProblemException(
+      obstacles.add(new Problem(
           "the source has prepared transactions",
           "They cannot be finished in a closed database, and would be lost.",
-          "Finish those in pg_prepared_xacts, and try again.");
+          "Finish those in pg_prepared_xacts, and try again."));
+    }
+    return obstacles;
+  }
+
+  private static void refuseFor(List<Problem> problems) {
+    if (!problems.isEmpty()) {
+      throw new ProblemException(problems);
     }
   }
 
@@ -186,7 +179,7 @@ final class OldSource implements AutoCloseable {
     keepClientsOut();
     awaitConnecting();
     endClients();
-    checkOnlyClientsWrite();
+    checkCanStop();
   }
 
   /** Or else all other clients would be disconnected in vain. */

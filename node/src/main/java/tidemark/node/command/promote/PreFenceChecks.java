@@ -1,5 +1,7 @@
 package tidemark.node.command.promote;
 
+import tidemark.node.command.promote.convert.ConversionPlanner;
+import tidemark.node.io.promotion.OwnerCheck;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,15 +35,24 @@ record PreFenceChecks(ReachableServers.Best best) {
   void beforeStopping(Config config, OldSource source) throws SQLException {
     requireRoom();
     Set<Problem> problems = new LinkedHashSet<>();
+    DefinitionChoice definitions = compareWithSource(config, source, problems);
+    refuseFor(problems);
+    // The real plan then finds its code compiled, and the server's caches filled.
+    ConversionPlanner.rehearse(best.primary().session(), definitions);
+  }
+
+  /** Adds the reasons to refuse a planned promotion, and returns the definitions that it would use. */
+  DefinitionChoice compareWithSource(Config config, OldSource source, Set<Problem> problems) throws SQLException {
+    DefinitionChoice stored = stored();
     Optional<DefinitionReading> reading = source.tryReadingDefinitions();
     source.problemWithDefinitions().ifPresent(problems::add);
-    PromotedTables stored = storedTables();
-    PromotedTables tables = reading.isPresent() ? tablesOf(reading.get().body()) : stored;
+    DefinitionChoice definitions = reading.isPresent() ? exact(reading.get().body()) : stored;
+    PromotedTables tables = definitions.outline();
     problems.addAll(new SequenceReader(source.impatientSession()).unreadable());
-    SourceContents contents = SourceContents.of(source.impatientSession(), best.primary().session(), config);
-    problems.addAll(takenNames(tables));
-    refuseFor(problems); // What follows would use those names.
-    for (SiteServer shard : best.shards()) {
+    Set<Problem> taken = takenNames(tables);
+    problems.addAll(taken);
+    // Trying the partitions would use those names.
+    for (SiteServer shard : taken.isEmpty() ? best.shards() : List.<SiteServer>of()) {
       Session session = shard.session();
       Duration usual = Duration.ofMillis(session.connection().getNetworkTimeout());
       session.withNetworkTimeout(Duration.ZERO); // It may scan tables.
@@ -49,9 +60,10 @@ record PreFenceChecks(ReachableServers.Best best) {
       session.withNetworkTimeout(usual);
     }
     Map<String, String> omissions =
-        tables.lastingOmissions(stored, config.selection()::selects);
+        tables.lastingOmissions(stored.outline(), config.selection()::selects);
+    SourceContents contents = SourceContents.of(source.impatientSession(), best.primary().session(), config);
     differences(contents, omissions, config).ifPresent(problems::add);
-    refuseFor(problems);
+    return definitions;
   }
 
   /** The contents of the closed source. Fails if more would differ than has been accepted. */
@@ -59,7 +71,7 @@ record PreFenceChecks(ReachableServers.Best best) {
       throws SQLException {
     SourceContents contents = SourceContents.of(source, best.primary().session(), config);
     Optional<Problem> refusal =
-        differences(contents, tablesOf(inputs.definitions()).omissions(), config);
+        differences(contents, exact(inputs.definitions()).outline().omissions(), config);
     refuseFor(refusal.map(Set::of).orElse(Set.of()));
     return contents;
   }
@@ -72,18 +84,17 @@ record PreFenceChecks(ReachableServers.Best best) {
   /** For every promotion. After a disaster, what can be left out is no reason to refuse. */
   void beforeFencing(PromotionInputs inputs) throws SQLException {
     requireRoom();
-    refuseFor(takenNames(inputs.planned() ? tablesOf(inputs.definitions()) : storedTables()));
+    refuseFor(takenNames((inputs.planned() ? exact(inputs.definitions()) : stored()).outline()));
   }
 
   /** What is known to be left out, by the last reading of the definitions. */
-  List<String> preview(boolean planned) throws SQLException {
-    PromotedTables tables = storedTables();
-    List<PromotionReport.LeftOut> omissions = new ArrayList<>();
-    tables
-        .omissions()
-        .forEach((what, why) -> omissions.add(new PromotionReport.LeftOut(what, why)));
-    omissions.removeIf(each -> planned && each.what().equals(SourceContents.LARGE_OBJECTS));
-    List<String> lines = new ArrayList<>(PromotionReport.lines("To be left out", omissions));
+  List<String> omissions(boolean planned) throws SQLException {
+    PromotedTables tables = stored().outline();
+    Map<String, String> omissions = tables.omissions();
+    omissions.keySet().removeIf(what -> planned && what.equals(SourceContents.LARGE_OBJECTS));
+    List<String> lines = new ArrayList<>(PromotionReport.lines("To be left out", PromotionReport.LeftOut.all(omissions)));
+    OwnerCheck.problem(best.primary().session())
+        .ifPresent(it -> lines.add("%s. %s %s".formatted(it.message(), it.detail(), it.hint())));
     tables.emptied().filter(unused -> !planned).ifPresent(lines::add);
     lines.addAll(new ConversionCheck(firstCopy(), tables).untriedPartitions());
     return lines;
@@ -99,13 +110,13 @@ record PreFenceChecks(ReachableServers.Best best) {
     return new LinkedHashSet<>(new ConversionCheck(best.primary().session(), tables).takenNames());
   }
 
-  private PromotedTables tablesOf(String definitions) throws SQLException {
-    return DefinitionChoice.exact(catalog(), best.primary().parser().parse(definitions)).outline();
+  private DefinitionChoice exact(String definitions) throws SQLException {
+    return DefinitionChoice.exact(catalog(), best.primary().parser().parse(definitions));
   }
 
-  private PromotedTables storedTables() throws SQLException {
+  DefinitionChoice stored() throws SQLException {
     Lsn lsn = best.resolved().lsn();
-    return DefinitionChoice.stored(firstCopy(), best.primary().parser(), lsn, catalog(), lsn).outline();
+    return DefinitionChoice.stored(firstCopy(), best.primary().parser(), lsn, catalog(), lsn);
   }
 
   private Catalog catalog() throws SQLException {

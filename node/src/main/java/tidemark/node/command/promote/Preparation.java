@@ -43,6 +43,9 @@ final class Preparation {
   private final PromotionHooks hooks;
   private final Set<String> warnings = new HashSet<>();
 
+  /** Whether the operator expects what the queues hold. */
+  private final boolean withQueues;
+
   Preparation(
       Scope scope,
       PromotionRequest request,
@@ -54,19 +57,20 @@ final class Preparation {
     this.reachable = reachable;
     this.listener = listener;
     this.hooks = hooks;
+    withQueues = !request.sourceLost() || request.config().filter(LocalNodes::mayHaveQueues).isPresent();
   }
 
   Drained run() throws Exception {
     checkRequest();
-    boolean withQueues = hasQueues();
-    Optional<String> goingBack = noteOfFormerState(withQueues);
+    Optional<String> goingBack = noteOfFormerState();
     if (goingBack.isPresent()) {
       hooks.confirm(goingBack.get());
       checkFormerState();
       return new Drained(PromotionInputs.ofLostSource(Lsn.ZERO, List.of(goingBack.get()), 0));
     }
-    List<String> doubts = new ArrayList<>(preview(withQueues));
-    hooks.confirm(consequence(withQueues));
+    List<String> doubts = new ArrayList<>(preview());
+    new PreFenceChecks(reachable.best()).omissions(!request.sourceLost()).forEach(listener::say);
+    hooks.confirm(consequence());
     Drained drained = withQueues ? drain() : new Drained(PromotionInputs.withoutQueues());
     doubts.addAll(checkDrained(drained.inputs()));
     PromotionInputs inputs = drained.inputs().withNotes(doubts);
@@ -76,7 +80,7 @@ final class Preparation {
     return new Drained(inputs, drained.source());
   }
 
-  private void checkRequest() throws SQLException, InterruptedException {
+  void checkRequest() throws SQLException, InterruptedException {
     Optional<String> id = request.replicator().flatMap(PromotionRequest.Replicator::id);
     if (id.isPresent()) {
       reachable.checkBelongTo(id.get()); // A server may have been too slow for the first check.
@@ -99,11 +103,7 @@ final class Preparation {
     ForeignHeadCheck.check(reachable.servers());
   }
 
-  private boolean hasQueues() {
-    return !request.sourceLost() || request.config().filter(LocalNodes::mayHaveQueues).isPresent();
-  }
-
-  private String consequence(boolean withQueues) {
+  private String consequence() {
     if (!withQueues) {
       return "No queues are left: what has not reached the replica will be lost.";
     }
@@ -114,11 +114,8 @@ final class Preparation {
 
   /**
    * Present for a site that has no state but the one from before it began to be filled anew.
-   *
-   * @param withQueues whether the operator expects what the queues hold, which a rebuild may yet
-   *     bring
    */
-  private Optional<String> noteOfFormerState(boolean withQueues) throws SQLException {
+  Optional<String> noteOfFormerState() throws SQLException {
     FormerStates former = new FormerStates(reachable);
     if (!former.areNeeded()) {
       return Optional.empty();
@@ -153,7 +150,7 @@ final class Preparation {
    * Says what the operator should know before agreeing, and returns the doubts about a head that
    * was named. Fails if the site cannot be promoted.
    */
-  private List<String> preview(boolean withQueues) throws SQLException {
+  List<String> preview() throws SQLException {
     List<String> doubtsOfHead = List.of();
     if (!request.sourceLost()) {
       checkNoResyncIsPending(request.config().orElseThrow().replica());
@@ -175,8 +172,6 @@ final class Preparation {
       }
     }
     reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
-    OwnerCheck.warning(best.primary().session()).ifPresent(lines::add);
-    lines.addAll(new PreFenceChecks(best).preview(!request.sourceLost()));
     for (SiteServer shard : best.shards()) {
       shard.warningOfRestore().ifPresent(lines::add);
     }

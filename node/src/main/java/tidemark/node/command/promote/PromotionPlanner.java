@@ -1,5 +1,7 @@
 package tidemark.node.command.promote;
 
+import tidemark.node.io.promotion.OwnerCheck;
+import tidemark.node.io.promotion.SourceNames;
 import tidemark.node.io.definitions.DefinitionParser;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
@@ -19,7 +21,6 @@ import tidemark.node.command.promote.convert.ConversionPlanner;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
-import tidemark.node.command.promote.convert.SourceNames;
 import tidemark.node.command.promote.sequence.SequencePlanner;
 import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -78,7 +79,8 @@ final class PromotionPlanner {
               .formatted(table));
     }
     server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
-    server.session().execute(OwnerCheck.runAsFunctions());
+    server.session().execute(Sql.template(getClass(), "run-as.sql", Map.of("unassumable", OwnerCheck.queryForSteps())));
+ server.session().execute(Sql.load(getClass(), "run-harmless.sql"));
     server.session().execute(SourceNames.checkFunction());
     server.session().execute(ReaderSchema.pinSearchPath());
     if (isPrimary) {
@@ -144,7 +146,7 @@ final class PromotionPlanner {
         "tidemark.consistent_lsn()",
         "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn + %d"
             .formatted(lsn, server.session().number("TABLE tidemark.lsn_offset")));
-    new ConversionPlanner(server.session(), promotedTables, steps).plan(closed);
+    new ConversionPlanner(server.session(), promotedTables, steps).plan(Optional.of(closed));
     List<Session> shards = chosen.copies().stream().map(SiteServer::session).toList();
     new SequencePlanner(promotedTables, shards, inputs.sequences(), lsn).addTo(steps);
     if (inputs.contents() == null) {

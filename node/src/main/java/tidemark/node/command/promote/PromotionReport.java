@@ -36,7 +36,11 @@ public record PromotionReport(
   private static final int NAMES_SHOWN = 8;
 
   /** A definition, and why it is missing. */
-  public record LeftOut(String what, String why) {}
+  public record LeftOut(String what, String why) {
+    static List<LeftOut> all(Map<String, String> reasons) {
+      return reasons.entrySet().stream().map(each -> new LeftOut(each.getKey(), each.getValue())).toList();
+    }
+  }
 
   public String text() {
     List<String> lines = new ArrayList<>();

@@ -260,7 +260,7 @@ final class ReplicationDrain {
     }
   }
 
-  private static void refuseIfStuck(Map<String, ClosureReason> closed) {
+  static void refuseIfStuck(Map<String, ClosureReason> closed) {
     List<Problem> problems = new ArrayList<>();
     closed.forEach(
         (table, closure) -> {

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.promotion.SourceNames;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,23 +21,7 @@ import tidemark.node.io.replica.layout.TableLayout;
 public record ConversionCheck(Session session, PromotedTables promotedTables) {
   /** The objects of the replica's users that the source's definitions would take for their own. */
   public List<Problem> takenNames() throws SQLException {
-    SourceNames names = new SourceNames(promotedTables);
-    List<SourceNames.Claim> claims =
-        promotedTables.all(Name.class).stream()
-            .map(name -> names.claim(SqlText.parts(name.name()), name.owner(), false))
-            .distinct()
-            .toList();
-    return SourceNames.holders(session, claims).stream()
-        .filter(SourceNames.Holder::stranger)
-        .map(
-            holder ->
-                new Problem(
-                    "%s on the replica has the name of one of the source's objects"
-                        .formatted(holder.description()),
-                    "The owner is %s, who does not own it on the source. The source's definitions would use it."
-                        .formatted(holder.role()),
-                    "Rename or drop it on the replica, and promote again."))
-        .toList();
+    return new SourceNames(promotedTables.all(Name.class)).taken(session);
   }
 
   /** The partitioned tables that this copy could not have, for their key or for a row. */

@@ -1,5 +1,7 @@
 package tidemark.node.command.promote.convert;
 
+import java.util.Optional;
+import tidemark.node.Json;
 import java.util.Map;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -45,14 +47,13 @@ public final class ConversionPlanner {
     this.session = session;
     this.promotedTables = promotedTables;
     this.steps = steps;
-    boolean isSuperuser = session.queryBoolean("SELECT current_setting('is_superuser')::bool");
-    rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session), isSuperuser);
+    RowProofs proofs = RowProofs.on(session, promotedTables);
+    rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session), proofs.mayMark());
     sharedSchemas = new SharedSchemas(session, promotedTables);
     ownObjects = new OwnObjects(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
     reach = new GrantReach(promotedTables);
     queries = new QueryReach(promotedTables);
-    RowProofs proofs = RowProofs.on(session, promotedTables);
     this.proofs = proofs;
     OrderedColumns ordered = new OrderedColumns(session, promotedTables, steps);
     tables =
@@ -65,7 +66,7 @@ public final class ConversionPlanner {
             ownObjects,
             ordered,
             rights,
-            portability -> isSuperuser && steps.keysAreProven() && proofs.carryOver(portability),
+            portability -> proofs.mayMark() && steps.keysAreProven() && proofs.carryOver(portability),
             steps);
   }
 
@@ -80,7 +81,15 @@ public final class ConversionPlanner {
     new ClosedTableSteps(session, parts, steps).add(promotedTables.incomplete());
   }
 
-  public void plan(ClosedTableParts closed) throws SQLException {
+  /** Plans the steps for a server that is still a replica, and changes nothing there. */
+  public static ConversionSteps rehearse(Session session, DefinitionChoice definitions) throws SQLException {
+    ConversionSteps steps = new ConversionSteps(definitions);
+    new ConversionPlanner(session, definitions.outline(), steps).plan(Optional.empty());
+    Json.write(steps.rows());
+    return steps;
+  }
+
+  public void plan(Optional<ClosedTableParts> closed) throws SQLException {
     steps.require(
         ConversionPhase.OPEN,
         "the end of skipping validation",
@@ -92,7 +101,9 @@ public final class ConversionPlanner {
     addFoundation();
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
-    planClosedTables(session, promotedTables, closed, steps);
+    if (closed.isPresent()) {
+ planClosedTables(session, promotedTables, closed.get(), steps);
+}
     List<List<Relation>> families = promotedTables.families();
     steps.nextStage();
     for (List<Relation> family : families) {
@@ -302,6 +313,9 @@ public final class ConversionPlanner {
     String add = asOwner.apply(check.addUnchecked());
     String validate = asOwner.apply(check.validate());
     if (check.valid() && steps.constraintsAreProven() && proofs.carryOver(check.portability())) {
+      if (!proofs.mayMark()) {
+        steps.scans(check.owner());
+      }
       add +=
           "; SELECT tidemark.run(%s) WHERE NOT (%s)"
               .formatted(

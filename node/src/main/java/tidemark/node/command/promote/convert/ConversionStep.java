@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.promotion.SourceNames;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -173,6 +174,10 @@ public final class ConversionStep {
 
   boolean isNeverRunFor(String what) {
     return phase == ConversionPhase.NEVER && subject.equals(what);
+  }
+
+  ConversionPhase phase() {
+    return phase;
   }
 
   Set<Integer> created() {

@@ -1,5 +1,8 @@
 package tidemark.node.command.promote.convert;
 
+import java.util.LinkedHashMap;
+import tidemark.core.schema.Table;
+import tidemark.node.io.promotion.SourceNames;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,12 +31,13 @@ public final class ConversionSteps {
   private final SourceNames names;
   private final boolean hasAllDdl;
   private final PromotedTables tables;
+  private final List<Table> scanned = new ArrayList<>();
   private int stage;
 
   public ConversionSteps(DefinitionChoice definitions) {
     certainty = definitions.certainty();
     tables = definitions.outline();
-    names = new SourceNames(definitions.outline());
+    names = new SourceNames(tables.names());
     hasAllDdl = definitions.hasAllDdl();
     if (!hasAllDdl) {
       add(ConversionPhase.NEVER, PROOF_OF_GRANTS, "")
@@ -113,6 +117,31 @@ public final class ConversionSteps {
 
   public void note(String sentence) {
     notes.add(sentence);
+  }
+
+  public List<String> notes() {
+    return notes;
+  }
+
+  /** What is known beforehand to be left out, each with the reason. */
+  public Map<String, String> omissions() {
+    Map<String, String> omissions = new LinkedHashMap<>();
+    rows().stream().filter(row -> row.failure() != null).forEach(row -> omissions.put(row.subject(), row.failure()));
+    return omissions;
+  }
+
+  public long countBeforeWrites() {
+    return steps.stream().filter(step -> step.phase().compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0).count();
+  }
+
+  /** Notes that a step reads all rows of the table before that takes writes. */
+  void scans(int table) {
+    scanned.addAll(tables.rowsOf(table));
+  }
+
+  /** A table is listed once for each scan. */
+  public List<Table> scannedBeforeWrites() {
+    return scanned;
   }
 
   List<ConversionStep.Row> rows() {

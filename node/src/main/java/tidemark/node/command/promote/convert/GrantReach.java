@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.promotion.SourceNames;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -20,7 +21,7 @@ final class GrantReach {
 
   GrantReach(PromotedTables promotedTables) {
     this.promotedTables = promotedTables;
-    SourceNames names = new SourceNames(promotedTables);
+    SourceNames names = new SourceNames(promotedTables.names());
     for (Relation child : promotedTables.all(Relation.class)) {
       child.parents().forEach(parent -> opens.putEdge(parent, child.owner()));
     }

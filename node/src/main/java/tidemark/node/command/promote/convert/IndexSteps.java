@@ -164,6 +164,7 @@ final class IndexSteps {
       complete(index, ConversionPhase.CONVERT);
     } else if (isLate(index.qualifiedName())) {
       build(index, ConversionPhase.UNIQUE_INDEXES);
+      steps.scans(index.owner());
     } else if (rights.inheritsCode(index.owner())
         || (index.parsesOwnType() && rights.hasOtherOwner(index.owner()))) {
       build(index, ConversionPhase.OTHER_INDEXES);

@@ -10,14 +10,16 @@ import tidemark.node.io.definitions.Definitions.Relation;
 /**
  * The source has checked every row against its bounds and checks. This says when that is a proof on
  * another server too, which may compare texts or hash values in another way.
+ *
+ * @param mayMark whether our role can say so in the catalogs, which takes a superuser
  */
-record RowProofs(PromotedTables promotedTables, boolean sameLocale) {
+record RowProofs(PromotedTables promotedTables, boolean sameLocale, boolean mayMark) {
   static RowProofs on(Session session, PromotedTables promotedTables) throws SQLException {
     String locale = session.text(DatabaseLocale.QUERY);
     return new RowProofs(
         promotedTables,
         promotedTables.all(Definitions.Server.class).stream()
-            .anyMatch(source -> source.locale().equals(locale)));
+            .anyMatch(source -> source.locale().equals(locale)), session.queryBoolean("SELECT current_setting('is_superuser')::bool"));
   }
 
   boolean carryOver(Portability portability) {

@@ -182,6 +182,7 @@ record TableSteps(
         String addCheck = call("check_bound", parent.name(), child.name(), child.bound());
         return withoutScan(child, addCheck, attach, asOwner);
       }
+      steps.scans(child.owner());
       return asOwner.apply(attach);
     }
     return asOwner.apply(child.join(parent));
@@ -195,6 +196,8 @@ record TableSteps(
       Relation relation, String addCheck, String statement, UnaryOperator<String> asOwner) {
     if (outline.table(relation.owner()).map(home::isSmall).orElse(true)) {
       return asOwner.apply(statement);
+    } else if (!proofs.mayMark()) {
+      steps.scans(relation.owner());
     }
     return String.join(
         ";\n",

@@ -1,5 +1,6 @@
 package tidemark.node.role.gate.diagnosis;
 
+import tidemark.node.io.promotion.PromotionReadiness;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class UpstreamPoller {
   private static final long NOTES_MILLIS = 500;
   private static final long SOURCE_POLL_MILLIS = 1000;
   private static final long NODE_POLL_MILLIS = 1000;
+  private static final long READINESS_POLL_MILLIS = 20_000;
   private static final long STALE_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** A "smart" shutdown of the source waits for every session, so none is kept for ever. */
@@ -70,6 +72,7 @@ public final class UpstreamPoller {
   private volatile Optional<SourceReading> sourceReading = Optional.empty();
   private volatile Optional<Exception> refusal = Optional.empty();
   private volatile List<String> abandonedSlots = List.of();
+  private volatile List<String> promotionWarnings = List.of();
   private volatile DatabaseSettings settings = DatabaseSettings.UNKNOWN;
   private volatile Catalog captured = Catalog.EMPTY;
   private volatile Optional<NodeHealth> nodeHealth = Optional.empty();
@@ -83,6 +86,7 @@ public final class UpstreamPoller {
     scope.spawnWithRetry(
         new Retry("reading capture's notes"), unused -> keepReadingNotes(zooKeeper));
     scope.spawnQuietlyWithRetry("asking the source", this::pollSource);
+    scope.spawnWithRetry(new Retry("checking for a promotion"), unused -> keepCheckingReadiness());
     if (!config.isAlone()) {
       scope.spawnWithRetry(new Retry("listing the nodes"), unused -> keepCallingRoll(zooKeeper));
     }
@@ -112,6 +116,14 @@ public final class UpstreamPoller {
   private void keepReadingNotes(ZooKeeperSession zooKeeper) throws Exception {
     for (; ; Thread.sleep(NOTES_MILLIS)) {
       notes = CaptureWarnings.read(zooKeeper);
+    }
+  }
+
+  private void keepCheckingReadiness() throws InterruptedException {
+    while (true) {
+      Thread.sleep(READINESS_POLL_MILLIS);
+      promotionWarnings =
+          PromotionReadiness.warnings(config).stream().map(problem -> problem.message() + " (see \"tidemark check\")").toList();
     }
   }
 
@@ -218,6 +230,7 @@ public final class UpstreamPoller {
     List<String> warnings = new ArrayList<>(notes.warnings());
     warnings.addAll(abandonedSlots);
     warnings.addAll(notCarried.warnings());
+    warnings.addAll(promotionWarnings);
     long called = nodeHealth.map(NodeHealth::atNanos).orElse(begunNanos);
     if (!config.isAlone() && isStale(called)) {
       warnings.add("ZooKeeper has not answered the gate for " + since(called));

@@ -1,5 +1,6 @@
 package tidemark.node.command.promote.convert;
 
+import tidemark.node.io.definitions.Definitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -66,14 +67,14 @@ class DefinitionChoiceTest {
   }
 
   private static DefinitionChoice choose(KnownDefinitions known) {
-    return DefinitionChoice.of(known, known.body(), new Lsn(15), CATALOG, new Lsn(5));
+    return DefinitionChoice.of(known, Definitions.parse(known.body()), new Lsn(15), CATALOG, new Lsn(5));
   }
 
   private static DefinitionChoice choose(
       long finalLsn, long catalogSince, DefinitionReading reading) {
     return DefinitionChoice.of(
         new KnownDefinitions(reading, reading.body(), true),
-        reading.body(),
+        Definitions.parse(reading.body()),
         new Lsn(finalLsn),
         CATALOG,
         new Lsn(catalogSince));

@@ -1,5 +1,6 @@
-package tidemark.node.command.promote.convert;
+package tidemark.node.io.promotion;
 
+import tidemark.core.Problem;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ public final class SourceNames {
    * @param overloads for a function's argument types, the only one of those roles that may
    * @param required whether it has to exist
    */
-  record Claim(
+  public record Claim(
       String schema,
       String name,
       List<Name.Namespace> kinds,
@@ -36,14 +37,10 @@ public final class SourceNames {
       Map<String, String> overloads,
       boolean required) {}
 
-  /** An object of the replica that has a claimed name. */
-  record Holder(String description, String role, boolean stranger) {}
-
   private final Map<List<String>, List<Name>> byName;
   private final Map<Integer, List<Name>> byObject;
 
-  public SourceNames(PromotedTables promotedTables) {
-    List<Name> names = promotedTables.names();
+  public SourceNames(List<Name> names) {
     byName = names.stream().collect(Collectors.groupingBy(name -> SqlText.parts(name.name())));
     byObject = names.stream().collect(Collectors.groupingBy(Name::owner));
   }
@@ -57,35 +54,47 @@ public final class SourceNames {
     return Sql.template(SourceNames.class, "name-holders.sql", Map.of("claims", claims));
   }
 
-  /** What has been carried from the source holds no name, since the promotion withdraws it. */
-  static List<Holder> holders(Session session, List<Claim> claims) throws SQLException {
-    return session.list(
-        "SELECT description, role, stranger FROM (%s) holders WHERE description IS NOT NULL AND id NOT IN (%s)"
-            .formatted(holders("?::json"), new CarriedObjects(session).oids()),
-        row -> new Holder(row.getString(1), row.getString(2), row.getBoolean(3)),
+  /**
+   * The objects of the replica's users that the source's definitions would take for their own. What
+   * has been carried from the source holds no name, since the promotion withdraws it.
+   */
+  public List<Problem> taken(Session copy) throws SQLException {
+    List<Claim> claims =
+        byName.entrySet().stream()
+            .flatMap(each -> each.getValue().stream().map(name -> claim(each.getKey(), name.owner(), false)))
+            .distinct()
+            .toList();
+    return copy.list(
+        "SELECT DISTINCT description, role FROM (%s) holders WHERE stranger AND description IS NOT NULL AND id NOT IN (%s) ORDER BY 1"
+            .formatted(holders("?::json"), new CarriedObjects(copy).oids()),
+        row ->
+            new Problem(
+                "%s on the replica has the name of one of the source's objects".formatted(row.getString(1)),
+                "The owner is %s, who does not own it on the source. The source's definitions would use it.".formatted(row.getString(2)),
+                "Rename or drop it on the replica, and promote again."),
         Json.write(claims));
   }
 
-  List<List<String>> of(int object) {
+  public List<List<String>> of(int object) {
     return byObject.getOrDefault(object, List.of()).stream()
         .map(name -> SqlText.parts(name.name()))
         .toList();
   }
 
   /** The names in the source's schemas that a definition mentions. */
-  List<List<String>> in(String sql) {
+  public List<List<String>> in(String sql) {
     return SqlText.qualifiedNames(sql).stream()
         .filter(name -> byName.containsKey(name.subList(0, 1)))
         .toList();
   }
 
   /** There are several for overloaded functions, and none for what belongs to an extension. */
-  List<Name> objectsNamed(List<String> name) {
+  public List<Name> objectsNamed(List<String> name) {
     return byName.getOrDefault(name, List.of());
   }
 
   /** An object, the {@code user}, may also use whatever its own owner has. */
-  Claim claim(List<String> name, int user, boolean required) {
+  public Claim claim(List<String> name, int user, boolean required) {
     List<Name> objects = objectsNamed(name);
     return new Claim(
         name.get(0),
