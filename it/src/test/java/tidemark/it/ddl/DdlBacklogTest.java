@@ -138,7 +138,7 @@ class DdlBacklogTest {
       publishEachCommit(session, states);
       for (Map.Entry<Lsn, Map<String, List<String>>> state : states.entrySet()) {
         session.execute("SAVEPOINT ahead");
-        new RewindToLsn(session, state.getKey()).run(false);
+        new RewindToLsn(session, state.getKey()).run(false, false, Map.of());
         assertThat(contents(session)).as("at %s", state.getKey()).isEqualTo(state.getValue());
         session.execute("ROLLBACK TO ahead");
       }

@@ -80,11 +80,17 @@ final class BatchSessions {
     return ended.take();
   }
 
+  private Session open() throws SQLException {
+    Session session = server.openFurther(scope, token);
+    session.execute(StoredSteps.SETTINGS + "; SET maintenance_work_mem = '128MB'");
+    return session;
+  }
+
   private Outcome run(Batch batch, String subject, boolean urgent, boolean limited) {
     Session session;
     try {
       Session free = idle.pollFirst();
-      session = free == null ? server.openForSteps(scope, token) : free;
+      session = free == null ? open() : free;
     } catch (SQLException e) {
       return Outcome.COLLIDED;
     }

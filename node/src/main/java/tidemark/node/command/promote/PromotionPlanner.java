@@ -117,15 +117,16 @@ final class PromotionPlanner {
             .toList());
   }
 
-  void rewind(SiteServer copy) throws SQLException {
+  void rewind(SiteServer copy) throws Exception {
     Session session = copy.session();
     copy.begin("rolling back the changes above " + lsn, true);
     if (!new DemotedRole(session).takeViewsBack()) {
       throw new SQLException("a reader holds a view that Tidemark's role must take back", "55P03");
     }
     new CarriedObjects(session).withdraw();
+    Map<Integer, RewindToLsn.Undone> large = new ParallelRewind(copy, lsn).run();
     session.execute("BEGIN");
-    List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead(), inputs.planned() && copy.isUnchangedSince(lsn));
+    List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead(), inputs.planned() && copy.isUnchangedSince(lsn), large);
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
     session.execute("COMMIT");
     copy.endWatch();

@@ -67,8 +67,9 @@ public final class RewindToLsn {
    * Takes back schema changes too. The views show the state at the LSN from the commit on.
    *
    * @param isLastCommit whether the copy is known to have no part of a later commit
+   * @param done the tables that a {@link ParallelRewind} has rewound
    */
-  public List<Undone> run(boolean behindHead, boolean isLastCommit) throws SQLException {
+  public List<Undone> run(boolean behindHead, boolean isLastCommit, Map<Integer, Undone> done) throws SQLException {
     CatalogVersions catalogVersions = new CatalogVersions(session);
     List<CatalogVersions.Entry> later = catalogVersions.above(lsn);
     Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
@@ -79,13 +80,16 @@ public final class RewindToLsn {
         new QuarantineTable(session).closeIn(Catalog.EMPTY, lsn).closed().keySet();
     List<Table> whole =
         catalog.tables().stream().filter(table -> !quarantined.contains(table.id())).toList();
+    whole.stream().filter(table -> done.containsKey(table.id()))
+        .forEach(table -> count(table, done.get(table.id()).removed(), done.get(table.id()).restored()));
+    whole = whole.stream().filter(table -> !done.containsKey(table.id())).toList();
     Set<Integer> tagged = TaggedRows.tablesAbove(session, lsn);
     for (Table table : whole) {
       if (!tagged.contains(table.id())
           && later.stream().allMatch(entry -> keepsKey(table, catalog, entry.catalog()))) {
         tables.put(table.id(), table);
       } else {
-        removeByScan(table);
+        count(table, session.number(removal(table, lsn, "true")), 0);
       }
     }
     session.execute("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off");
@@ -124,12 +128,21 @@ public final class RewindToLsn {
         .toList();
   }
 
-  private void removeByScan(Table table) throws SQLException {
-    long removed =
-        session.number(
-            "WITH gone AS (DELETE FROM %s WHERE %s RETURNING 1) SELECT count(*) FROM gone"
-                .formatted(new TableLayout(table).current(), TaggedRows.beginsAbove(lsn)));
-    count(table, removed, 0);
+  /** Deletes those of the rows above the LSN that meet a condition, and counts them. */
+  static String removal(Table table, Lsn lsn, String condition) {
+    return "WITH gone AS (DELETE FROM %s WHERE %s AND %s RETURNING 1) SELECT count(*) FROM gone"
+        .formatted(new TableLayout(table).current(), condition, TaggedRows.beginsAbove(lsn));
+  }
+
+  /** Moves those of the LSN's rows back from undo that meet a condition, and counts them. */
+  static String restoration(Table table, Lsn lsn, String condition) {
+    TableLayout layout = new TableLayout(table);
+    return """
+        WITH back AS (DELETE FROM %1$s WHERE %4$s AND %5$s RETURNING *),
+             put AS (INSERT INTO %2$s (%3$s) SELECT %3$s FROM back RETURNING 1)
+        SELECT count(*) FROM put
+        """
+        .formatted(layout.undo(), layout.current(), Sql.list(Sql.columns(table), "_tm_from"), condition, TaggedRows.currentAt(lsn));
   }
 
   private void removeInserted() throws SQLException {
@@ -206,19 +219,7 @@ public final class RewindToLsn {
       remove(
           table, "(SELECT * FROM %s WHERE %s)".formatted(layout.undo(), TaggedRows.endsAbove(lsn)));
     }
-    long restored =
-        session.number(
-            """
-            WITH back AS (DELETE FROM %1$s WHERE %4$s RETURNING *),
-                 put AS (INSERT INTO %2$s (%3$s) SELECT %3$s FROM back RETURNING 1)
-            SELECT count(*) FROM put
-            """
-                .formatted(
-                    layout.undo(),
-                    layout.current(),
-                    Sql.list(Sql.columns(table), "_tm_from"),
-                    TaggedRows.currentAt(lsn)));
-    count(table, 0, restored);
+    count(table, 0, session.number(restoration(table, lsn, "true")));
   }
 
   /** Deletes the rows above the LSN that have one of these keys. */

@@ -121,11 +121,11 @@ final class SiteServer {
     return session;
   }
 
-  /** A further session for steps, on the server that has this {@link #token}. */
-  Session openForSteps(Scope scope, String token) throws SQLException {
+  /** A further session, whose commits only a later {@link #flush} makes durable, on the server that has this {@link #token}. */
+  Session openFurther(Scope scope, String token) throws SQLException {
     Session further = connect(scope, uri);
     PromotionLock.share(further);
-    further.execute(StoredSteps.SETTINGS + "; SET synchronous_commit = off; SET maintenance_work_mem = '128MB'");
+    further.execute("SET synchronous_commit = off");
     if (!further.queryBoolean("SELECT token = ? FROM tidemark.promotion", token)) {
       throw new SQLException(uri + " now leads to another database", "55000");
     }
@@ -293,13 +293,12 @@ final class SiteServer {
           Map.of(
               "place",
               Sql.literal(place),
-              "basis",
-              Sql.literal(Json.write(inputs)),
               "identity",
               isHead() ? "tidemark_data.head" : "tidemark_data.setup",
               "attempt",
               isHead() ? "" : ", attempt = attempt + 1");
-      session.execute("BEGIN; " + Sql.template(SiteServer.class, "fence.sql", values) + "COMMIT");
+      session.execute("BEGIN; " + Sql.template(SiteServer.class, "fence.sql", values));
+      session.call("UPDATE tidemark.promotion SET basis = ?; COMMIT", Json.write(inputs));
     }
     if (stored("decision", PromotionDecision.class).isEmpty()) {
       begin("ending Tidemark's sessions", true);

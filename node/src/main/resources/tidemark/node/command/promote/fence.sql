@@ -4,7 +4,7 @@ CREATE TABLE tidemark.promotion (
   token text NOT NULL DEFAULT gen_random_uuid(), place text NOT NULL, basis text NOT NULL,
   final_lsn pg_lsn, decision text, undone text, notes text, trusted bool, definitions_proven bool, authors text[]);
 ALTER TABLE tidemark.promotion ALTER basis SET STORAGE EXTERNAL; -- Compressing it would keep writers waiting.
-INSERT INTO tidemark.promotion (place, basis) VALUES ({place}, {basis});
+INSERT INTO tidemark.promotion (place, basis) VALUES ({place}, '');
 
 -- See ConversionStep. "sql" is cleared when the step is done.
 CREATE TABLE tidemark.promotion_step (
