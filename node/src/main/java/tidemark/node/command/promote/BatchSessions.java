@@ -36,6 +36,8 @@ final class BatchSessions {
   /** A deadlock, two updates of one row of a catalog, or a lack of locks or connections. */
   private static final String COLLISIONS = "40P01|XX000|53[23]00";
 
+  private record Job(Batch batch, String subject, boolean urgent, boolean limited) {}
+
   record Ended(Batch batch, Outcome outcome) {}
 
   private final Scope scope;
@@ -43,7 +45,9 @@ final class BatchSessions {
   private final String token;
   private final int count;
   private final int batchSize;
-  private final Deque<Session> idle = new ConcurrentLinkedDeque<>();
+  private final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>();
+  private int threads;
+  private int running;
   private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
 
   BatchSessions(Scope scope, SiteServer server) throws SQLException {
@@ -73,11 +77,33 @@ final class BatchSessions {
    * @param limited whether the batch is ended if a user's code in it takes long
    */
   void start(Batch batch, String subject, boolean urgent, boolean limited) {
-    scope.spawn("steps", () -> ended.add(new Ended(batch, run(batch, subject, urgent, limited))));
+    jobs.add(new Job(batch, subject, urgent, limited));
+    if (++running > threads) {
+      threads++;
+      scope.spawn("steps", this::serve);
+    }
   }
 
   Ended awaitAny() throws InterruptedException {
+    running--;
     return ended.take();
+  }
+
+  private void serve() throws InterruptedException {
+    Optional<Session> session = Optional.empty();
+    while (true) {
+      Job job = jobs.take();
+      Outcome outcome = Outcome.COMMITTED;
+      try {
+        session = Optional.of(session.isPresent() ? session.get() : open());
+        run(job, session.get());
+      } catch (SQLException e) {
+        boolean collided = session.isEmpty() || String.valueOf(e.getSQLState()).matches(COLLISIONS);
+        outcome = collided ? Outcome.COLLIDED : Outcome.FAILED;
+        session = session.filter(BatchSessions::rollsBack);
+      }
+      ended.add(new Ended(job.batch(), outcome));
+    }
   }
 
   private Session open() throws SQLException {
@@ -86,36 +112,28 @@ final class BatchSessions {
     return session;
   }
 
-  private Outcome run(Batch batch, String subject, boolean urgent, boolean limited) {
-    Session session;
-    try {
-      Session free = idle.pollFirst();
-      session = free == null ? open() : free;
-    } catch (SQLException e) {
-      return Outcome.COLLIDED;
-    }
-    int[] numbers = batch.steps().stream().mapToInt(StepSchedule.Step::number).toArray();
+  private void run(Job job, Session session) throws SQLException {
+    long started = System.nanoTime();
     StoredSteps stored = new StoredSteps(session);
-    Outcome outcome = Outcome.COMMITTED;
+    List<StoredSteps.Script> scripts =
+        stored.begin(job.urgent(), job.batch().steps().stream().mapToInt(StepSchedule.Step::number).toArray());
+    boolean mayHang = job.limited() && scripts.stream().anyMatch(StoredSteps.Script::mayRunUsersCode);
+    server.monitor().watch(session, job.subject(), job.urgent(), mayHang ? Optional.of(List.of()) : Optional.empty());
     try {
-      long started = System.nanoTime();
-      List<StoredSteps.Script> scripts = stored.begin(urgent, numbers);
-      boolean mayHang = limited && scripts.stream().anyMatch(StoredSteps.Script::mayRunUsersCode);
-      server.monitor().watch(session, subject, urgent, mayHang ? Optional.of(List.of()) : Optional.empty());
       session.execute(scripts.stream().map(StoredSteps.Script::guarded).collect(Collectors.joining(";\n")));
-      stored.commit(scripts, started);
-    } catch (SQLException e) {
-      outcome = String.valueOf(e.getSQLState()).matches(COLLISIONS) ? Outcome.COLLIDED : Outcome.FAILED;
+    } finally {
+      server.monitor().endWatch(session);
     }
-    server.monitor().endWatch(session);
+    stored.commit(scripts, started);
+  }
+
+  /** False if the session is lost. */
+  private static boolean rollsBack(Session session) {
     try {
-      if (outcome != Outcome.COMMITTED) {
-        session.execute("ROLLBACK");
-      }
-      idle.addFirst(session);
-    } catch (SQLException lost) {
-      // The next batch opens another.
+      session.execute("ROLLBACK");
+      return true;
+    } catch (SQLException e) {
+      return false;
     }
-    return outcome;
   }
 }

@@ -34,6 +34,7 @@ final class StepRunner {
 
   private static final String ALREADY_THERE = "42710";
   private static final long PAUSE_MILLIS = 200;
+  private static final int TIDIED_TOGETHER = 4;
 
   private final SiteServer server;
   private final Session session;
@@ -94,9 +95,8 @@ final class StepRunner {
                 Collectors.partitioningBy(
                     each -> each.phase() == phase && (patient || !each.putOff()),
                     Collectors.mapping(Unfinished::step, Collectors.toList())));
-    // Beside writers, a transaction that locks several tables could be part of a deadlock.
     StepSchedule schedule =
-        new StepSchedule(due.get(true), due.get(false), batches.count(), urgent ? batches.batchSize() : 1);
+        new StepSchedule(due.get(true), due.get(false), batches.count(), batchSize(phase, urgent));
     boolean limited = !patient && phase.compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0;
     boolean helped = false;
     while (!schedule.isFinished()) {
@@ -122,6 +122,15 @@ final class StepRunner {
       }
     }
     return helped;
+  }
+
+  /**
+   * Beside writers, a transaction that locks several of their tables could be part of a deadlock.
+   * Tidying locks none, and each commit that drops a table searches all shared buffers.
+   */
+  private int batchSize(ConversionPhase phase, boolean urgent) {
+    int beside = phase == ConversionPhase.TIDY ? TIDIED_TOGETHER : 1;
+    return urgent ? batches.batchSize() : Math.min(beside, batches.batchSize());
   }
 
   /** Returns whether the step is done. */

@@ -15,7 +15,7 @@ import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 /** One session's access to {@code tidemark.promotion_step}. */
 record StoredSteps(Session session) {
   /** For a session that runs steps. */
-  static final String SETTINGS = "SET check_function_bodies = off; SET row_security = on";
+  static final String SETTINGS = "SET check_function_bodies = off; SET row_security = on; SET plan_cache_mode = force_generic_plan";
 
   /** A step that is not done. */
   record Unfinished(StepSchedule.Step step, ConversionPhase phase, String subject, boolean putOff) {}

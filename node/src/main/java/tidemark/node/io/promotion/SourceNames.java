@@ -65,7 +65,7 @@ public final class SourceNames {
             .distinct()
             .toList();
     return copy.list(
-        "SELECT DISTINCT description, role FROM (%s) holders WHERE stranger AND description IS NOT NULL AND id NOT IN (%s) ORDER BY 1"
+        "SELECT DISTINCT pg_describe_object(catalog, id, 0), role::text FROM (%s) holders WHERE stranger AND id NOT IN (%s) ORDER BY 1"
             .formatted(holders("?::json"), new CarriedObjects(copy).oids()),
         row ->
             new Problem(

@@ -56,7 +56,7 @@ CREATE FUNCTION tidemark.run_harmless(
       role name, object text, statement text, tables text[], code bool DEFAULT false, referenced text DEFAULT NULL,
       creates text DEFAULT NULL)
     RETURNS void
-  LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+  LANGUAGE plpgsql AS $$
 DECLARE
   is_safe bool := true;
   called text;

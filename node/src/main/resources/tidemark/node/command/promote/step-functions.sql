@@ -115,8 +115,34 @@ EXCEPTION WHEN undefined_table OR undefined_function OR undefined_object THEN
   END IF;
 END $$;
 
--- Frees a table's name, if one of Tidemark's views has it.
-CREATE FUNCTION tidemark.move_view_aside(called text, former text) RETURNS void LANGUAGE plpgsql AS $$
+-- Grants a table to those whom the replica has granted its view.
+CREATE FUNCTION tidemark.pass_on_readers(old regclass, heir regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statement text;
+BEGIN
+  FOR statement IN
+  SELECT format(
+    'GRANT SELECT %s ON %s TO %s', columns, heir, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+  FROM (
+      SELECT relacl, '' FROM pg_class WHERE oid = old
+      UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
+      WHERE attrelid = old
+        AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir)) granted(acl, columns),
+    aclexplode(acl)
+  WHERE privilege_type = 'SELECT'
+    AND NOT EXISTS ( -- What was carried from the source may have been revoked there above the published LSN.
+      SELECT FROM tidemark_data.followed f, jsonb_to_recordset(f.granted) carried(role name)
+      WHERE relation = old AND role = CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END)
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+END $$;
+
+-- Frees a table's name, if one of Tidemark's views has it. A view that replace_view() would only drop is dropped at
+-- once, if its heir exists already as "storage".
+CREATE FUNCTION tidemark.move_view_aside(called text, former text, storage regclass DEFAULT NULL, limited bool DEFAULT true)
+    RETURNS void
+  LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass(called);
   first_name name;
@@ -127,6 +153,13 @@ BEGIN
     IF first_name <> (parse_ident(called))[1]::name THEN
       RAISE 'the schema of % had the name % on the replica; give it that name again', called, quote_ident(first_name)
         USING ERRCODE = '42P06';
+    END IF;
+    IF storage IS NOT NULL AND NOT EXISTS (SELECT FROM tidemark_data.users_of('VIEW', old))
+      AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = old AND attacl IS NOT NULL)
+    THEN
+      PERFORM tidemark.pass_on_readers(old, storage) WHERE NOT limited;
+      EXECUTE format('DROP VIEW %s', old);
+      RETURN;
     END IF;
     EXECUTE format('ALTER VIEW %1$s OWNER TO CURRENT_USER; ALTER VIEW %1$s RENAME TO %2$I', old, former);
     EXECUTE format('ALTER VIEW %s SET SCHEMA tidemark', old);
@@ -171,7 +204,6 @@ GRANT EXECUTE ON FUNCTION tidemark.missing_column TO PUBLIC;
 CREATE FUNCTION tidemark.replace_view(heir regclass, former text, limited bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   old regclass := to_regclass('tidemark.' || former);
-  statement text;
 BEGIN
   IF limited THEN
     PERFORM tidemark.make_private(heir); -- Default privileges apply to a new parent.
@@ -179,22 +211,7 @@ BEGIN
   IF old IS NULL THEN
     RETURN;
   END IF;
-  FOR statement IN
-  SELECT format(
-    'GRANT SELECT %s ON %s TO %s', columns, heir, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-  FROM (
-      SELECT relacl, '' FROM pg_class WHERE oid = old
-      UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
-      WHERE attrelid = old
-        AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir)) granted(acl, columns),
-    aclexplode(acl)
-  WHERE privilege_type = 'SELECT' AND NOT limited
-    AND NOT EXISTS ( -- What was carried from the source may have been revoked there above the published LSN.
-      SELECT FROM tidemark_data.followed f, jsonb_to_recordset(f.granted) carried(role name)
-      WHERE relation = old AND role = CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END)
-  LOOP
-    EXECUTE statement;
-  END LOOP;
+  PERFORM tidemark.pass_on_readers(old, heir) WHERE NOT limited;
   BEGIN
     EXECUTE format('DROP VIEW %s', old);
   EXCEPTION WHEN dependent_objects_still_exist THEN

@@ -10,9 +10,9 @@ BEGIN
   FOR holder IN {holders} ORDER BY id LOOP
     held := held || holder.id;
     IF holder.stranger THEN
-      RAISE '% on the replica belongs to %, and is not the source''s', holder.description, holder.role
+      RAISE '% on the replica belongs to %, and is not the source''s', pg_describe_object(holder.catalog, holder.id, 0), holder.role
         USING ERRCODE = '42501';
-    ELSIF holder.required AND holder.description IS NULL THEN
+    ELSIF holder.required AND holder.id IS NULL THEN
       RAISE 'it needs %, which is missing', format('%I.%I', holder.schema, holder.name) USING ERRCODE = '42704';
     END IF;
   END LOOP;

@@ -1,6 +1,5 @@
 -- What holds each of the claimed names on this server (see SourceNames). A name that is free has one row of nulls.
-SELECT claim.schema, claim.name, required, id, pg_describe_object(catalog, id, 0) AS description,
-  owner::regrole::text AS role,
+SELECT claim.schema, claim.name, required, catalog, id, owner::regrole AS role,
   NOT (
     -- Whoever owns one overload of a function has no claim to another.
     coalesce(

@@ -117,6 +117,10 @@ final class LocalTables {
         : List.of(column.declaration());
   }
 
+  String rowsOf(Table table) {
+    return ordered.rowsOf(table);
+  }
+
   boolean isSmall(Table table) {
     return small.contains(new TableLayout(table).name("current"));
   }

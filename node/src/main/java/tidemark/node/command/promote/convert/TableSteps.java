@@ -77,7 +77,12 @@ record TableSteps(
 
   private void expose(List<Relation> tables, List<Relation> others, boolean joinsNext)
       throws SQLException {
-    List<String> sql = new ArrayList<>(forViews("move_view_aside", tables));
+    List<String> sql = new ArrayList<>();
+    for (Relation relation : tables) {
+      String storage = home.rowsOf(outline.table(relation.owner()).orElseThrow());
+      String limited = Boolean.toString(outline.isLimited(relation.owner()));
+      sql.add(call("move_view_aside", relation.name(), former(relation), storage, limited));
+    }
     for (Relation relation : tables) {
       sql.add(home.make(relation, outline.table(relation.owner()).orElseThrow(), steps));
       sql.add(CLOSE.formatted(relation.name()));
@@ -104,7 +109,8 @@ record TableSteps(
 
   private String joinAll(List<Relation> family, List<Relation> others, List<Relation> withRows)
       throws SQLException {
-    List<String> sql = new ArrayList<>(forViews("move_view_aside", others));
+    List<String> sql = new ArrayList<>();
+    others.forEach(each -> sql.add(call("move_view_aside", each.name(), former(each))));
     for (Relation relation : family) {
       if (!hasRows(relation)) {
         sql.add(rights.create(relation, empty(relation)));
@@ -135,10 +141,6 @@ record TableSteps(
                     former(each),
                     Boolean.toString(outline.isLimited(each.owner()))))
         .toList();
-  }
-
-  private static List<String> forViews(String function, List<Relation> relations) {
-    return relations.stream().map(each -> call(function, each.name(), former(each))).toList();
   }
 
   /**
