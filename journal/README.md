@@ -101,6 +101,7 @@ Start here.
 | [verify](verify.md) | Comparing source and replica at one LSN while both keep changing |
 | [promotion](promotion.md) | Turning the replica into an ordinary writable database |
 | [switchover](switchover.md) | Reversing the direction, with no table copied |
+| [quick-promotion](quick-promotion.md) | Stopping writes for seconds, whatever the number and size of the tables |
 | [definitions-from-outside](definitions-from-outside.md) | Collecting the defaults, constraints, views and grants that promotion needs |
 | [definitions-with-the-commit](definitions-with-the-commit.md) | Sending the changed definitions with each DDL command |
 | [carried-definitions](carried-definitions.md) | The source's views, functions, grants and policies on the live replica |

@@ -1,5 +1,7 @@
 # Promotion
 
+How it became quick is in [quick-promotion](quick-promotion.md). Unique indexes are no longer built, and the figures below are from before.
+
 ## The problem
 When a promotion is needed, the source, the queues and the process that runs the promotion may all be lost, and the tables are too large to read in a minute.
 So everything that promotion needs has to be on the replica already, and everything that it does has to be a change to the system catalogs.
