@@ -53,13 +53,15 @@ def promote(bench: subprocess.Popen[bytes], options: list[str]) -> None:
             opened = now
         previous = previous if line.startswith(" ") else line
         if not line.startswith((" ", "The ", "If ", "Write")):
-            print(f"{now - started:.2f} {line.rstrip()[:160 if line[:2].isupper() or line[:3] == 'Sec' else 40]}")
+            print(f"{now - started:.2f} {line.rstrip()[:160 if line[:2].isupper() or line[:3] == 'Sec' else 40]}",
+                  flush=True)
     print(f"exit {command.wait()}, whole {time.monotonic() - started:.1f} s, without writes {opened - stopped:.2f} s")
 
 
 def main(kind: str, options: list[str]) -> None:
     bench = subprocess.Popen(["./tidemark", "bench", "--source=postgres", "--workload=core", "--peers=none",
-                              "--phases=lag", "--warm-up=2", "--seconds=300", *options], stdout=subprocess.DEVNULL)
+                              "--cluster=run", "--phases=lag", "--warm-up=2", "--seconds=300", *options],
+                             stdout=subprocess.DEVNULL)
     try:
         data_dir, source = await_load(bench)
         time.sleep(float(os.environ.get("AFTER", "10")))

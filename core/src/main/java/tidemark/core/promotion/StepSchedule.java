@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+
 /**
  * One pass over a server's steps, on several sessions, with the result of running them one by one.
  *
@@ -33,7 +34,13 @@ public final class StepSchedule {
    * @param provides a fact holds once all steps that provide it are done
    */
   public record Step(
-      int number, int stage, boolean runsSingly, List<String> needs, List<String> provides, List<Integer> reads, List<Integer> writes) {}
+      int number,
+      int stage,
+      boolean runsSingly,
+      List<String> needs,
+      List<String> provides,
+      List<Integer> reads,
+      List<Integer> writes) {}
 
   /** What to do next. */
   public sealed interface Work {}
@@ -79,7 +86,8 @@ public final class StepSchedule {
   public StepSchedule(List<Step> due, List<Step> others, int sessions, int batchSize) {
     this.sessions = sessions;
     this.batchSize = batchSize;
-    due.forEach(step -> laterStages.computeIfAbsent(step.stage(), unused -> new ArrayDeque<>()).add(step));
+    due.forEach(
+        step -> laterStages.computeIfAbsent(step.stage(), unused -> new ArrayDeque<>()).add(step));
     for (Step step : Stream.concat(due.stream(), others.stream()).toList()) {
       for (String fact : step.provides()) {
         lacking.computeIfAbsent(fact, unused -> new LinkedHashSet<>()).add(step.number());

@@ -1,5 +1,7 @@
 package tidemark.core.promotion;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -8,8 +10,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import tidemark.core.promotion.PromotionMachine.Action;
 import tidemark.core.promotion.PromotionMachine.Kind;
 
@@ -59,7 +59,8 @@ final class SimulatedSite {
   }
 
   private void attempt() throws Killed {
-    PromotionMachine machine = new PromotionMachine(servers.stream().map(each -> each.phase).toList());
+    PromotionMachine machine =
+        new PromotionMachine(servers.stream().map(each -> each.phase).toList());
     runAll(machine);
     machine.chosen(known.orElseThrow().primary(), known.orElseThrow().donors());
     runAll(machine);
@@ -67,7 +68,9 @@ final class SimulatedSite {
 
   private void runAll(PromotionMachine machine) throws Killed {
     for (Optional<Action> next = machine.next(); next.isPresent(); next = machine.next()) {
-      servers.stream().filter(each -> each.isFed).forEach(each -> each.applied += random.nextInt(3));
+      servers.stream()
+          .filter(each -> each.isFed)
+          .forEach(each -> each.applied += random.nextInt(3));
       mayKill(next.get().kind());
       run(next.get().kind(), servers.get(next.get().server()));
       ended.add(next.get().kind());
@@ -100,7 +103,8 @@ final class SimulatedSite {
         assertThat(copies()).allMatch(each -> each.applied == known.orElseThrow().lsn());
         advance(server, PromotionPhase.PLANNED);
       }
-      case GATHER -> assertThat(copies()).noneMatch(each -> each.phase.isBefore(PromotionPhase.PLANNED));
+      case GATHER ->
+          assertThat(copies()).noneMatch(each -> each.phase.isBefore(PromotionPhase.PLANNED));
       case CONVERT -> {
         assertThat(ended).contains(Kind.GATHER);
         steps.run();
@@ -124,12 +128,17 @@ final class SimulatedSite {
     return new Decision(
         servers.stream().mapToLong(each -> each.applied).min().orElseThrow(),
         primary,
-        IntStream.range(0, servers.size()).filter(each -> each != primary && random.nextBoolean()).boxed().toList());
+        IntStream.range(0, servers.size())
+            .filter(each -> each != primary && random.nextBoolean())
+            .boxed()
+            .toList());
   }
 
   private List<Server> copies() {
     Decision decision = known.orElseThrow();
-    return Stream.concat(Stream.of(decision.primary()), decision.donors().stream()).map(servers::get).toList();
+    return Stream.concat(Stream.of(decision.primary()), decision.donors().stream())
+        .map(servers::get)
+        .toList();
   }
 
   /** No phase is skipped, or reached twice. */

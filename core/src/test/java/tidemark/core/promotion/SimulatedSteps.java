@@ -1,5 +1,7 @@
 package tidemark.core.promotion;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -7,8 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import tidemark.core.promotion.SimulatedSite.Killed;
 import tidemark.core.promotion.StepSchedule.Batch;
 import tidemark.core.promotion.StepSchedule.Outcome;
@@ -57,8 +57,10 @@ final class SimulatedSteps {
   }
 
   private void pass() throws Killed {
-    List<Step> untried = new ArrayList<>(steps.stream().filter(step -> !done.contains(step)).toList());
-    StepSchedule schedule = new StepSchedule(untried, List.of(), 1 + random.nextInt(6), 1 + random.nextInt(5));
+    List<Step> untried =
+        new ArrayList<>(steps.stream().filter(step -> !done.contains(step)).toList());
+    StepSchedule schedule =
+        new StepSchedule(untried, List.of(), 1 + random.nextInt(6), 1 + random.nextInt(5));
     List<Batch> running = new ArrayList<>();
     while (!schedule.isFinished()) {
       if (random.nextInt(60) == 0) {
@@ -106,7 +108,10 @@ final class SimulatedSteps {
     Set<Step> seen = new HashSet<>(done);
     seen.addAll(inItsTransaction);
     assertThat(hasItsFacts(step, seen)).isTrue();
-    assertThat(untried).noneMatch(other -> other.number() < step.number() && !seen.contains(other) && conflict(other, step));
+    assertThat(untried)
+        .noneMatch(
+            other ->
+                other.number() < step.number() && !seen.contains(other) && conflict(other, step));
   }
 
   private static boolean conflict(Step one, Step other) {
@@ -117,7 +122,10 @@ final class SimulatedSteps {
   }
 
   private boolean hasItsFacts(Step step, Set<Step> finished) {
-    return steps.stream().allMatch(other -> Collections.disjoint(other.provides(), step.needs()) || finished.contains(other));
+    return steps.stream()
+        .allMatch(
+            other ->
+                Collections.disjoint(other.provides(), step.needs()) || finished.contains(other));
   }
 
   void assertAsIfRunInOrder() {

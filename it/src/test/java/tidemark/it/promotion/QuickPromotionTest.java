@@ -1,11 +1,15 @@
 package tidemark.it.promotion;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Copies.currentTable;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.fixture.Commands.finish; import static tidemark.it.fixture.Copies.currentTable; import static tidemark.it.fixture.Replication.eventually; import static tidemark.it.fixture.Replication.refusal; 
-import org.junit.jupiter.api.Test;
 
 /** What is known before a promotion, and that its shortcuts give what the long way does. */
 class QuickPromotionTest {
@@ -47,25 +51,35 @@ class QuickPromotionTest {
           Database replica = replication.replica();
           LocalCluster cluster = replication.cluster();
           replica.execute("CREATE SEQUENCE tickets; ALTER SEQUENCE tickets OWNER TO mallory");
-          String clash = "sequence public.tickets on the replica has the name of one of the source's objects";
+          String clash =
+              "sequence public.tickets on the replica has the name of one of the source's objects";
 
           assertThat(finish(cluster.command("promote", "--dry-run"), 1))
-              .contains(clash, "cast from point to integer", "would not equal the source", "s without writes");
+              .contains(
+                  clash,
+                  "cast from point to integer",
+                  "would not equal the source",
+                  "s without writes");
           assertThat(finish(cluster.command("check"), 0)).contains("would fail: " + clash);
-          eventually(() -> assertThat(cluster.status().path("warnings").toString()).contains(clash));
+          eventually(
+              () -> assertThat(cluster.status().path("warnings").toString()).contains(clash));
           replication.assertSameAfter("INSERT INTO t1 DEFAULT VALUES; DROP CAST (point AS int)");
 
           replica.execute("DROP SEQUENCE tickets", TRAP.formatted(currentTable(replica, "t2")));
-          assertThat(finish(cluster.command("promote", "--dry-run", "--json"), 0)).contains("\"problems\":[]", "\"left_out\":[]");
+          assertThat(finish(cluster.command("promote", "--dry-run", "--json"), 0))
+              .contains("\"problems\":[]", "\"left_out\":[]");
           List<String> files = replica.rows(INDEX_FILES.formatted(currentTable(replica, "big")));
 
           assertThat(Promotions.promote(cluster).leftOut()).isEmpty();
 
           assertThat(replica.rows(INDEX_FILES.formatted("big"))).hasSize(4).isEqualTo(files);
           for (String row : List.of("1, 'new'", "0, NULL", "0, 'T2'")) {
-            assertThat(refusal(replica, "INSERT INTO big VALUES (0, " + row + ")")).isEqualTo("23505");
+            assertThat(refusal(replica, "INSERT INTO big VALUES (0, " + row + ")"))
+                .isEqualTo("23505");
           }
-          replica.execute("INSERT INTO big VALUES (0, 1, 'new') ON CONFLICT (code) DO NOTHING", "DROP FUNCTION trap CASCADE");
+          replica.execute(
+              "INSERT INTO big VALUES (0, 1, 'new') ON CONFLICT (code) DO NOTHING",
+              "DROP FUNCTION trap CASCADE");
           Promotions.assertSameSchema(replica, replication.source());
         });
   }

@@ -1,6 +1,5 @@
 package tidemark.node.bootstrap.setup;
 
-import tidemark.node.io.promotion.PromotionReadiness;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -29,6 +28,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.promotion.PromotionReadiness;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;

@@ -1,6 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.command.promote.DryRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.command.promote.Differences;
+import tidemark.node.command.promote.DryRun;
 import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionHooks;
 import tidemark.node.command.promote.PromotionReport;
@@ -85,7 +85,8 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
 
   @Option(
       names = "--dry-run",
-      description = "Change nothing: list the obstacles, what would be left out, and the time to expect.")
+      description =
+          "Change nothing: list the obstacles, what would be left out, and the time to expect.")
   private boolean dryRun;
 
   @Mixin private AcceptOption accept;

@@ -1,19 +1,17 @@
 package tidemark.node.command.promote;
 
 import java.sql.SQLException;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import tidemark.core.promotion.StepSchedule;
+import tidemark.core.promotion.StepSchedule.Batch;
+import tidemark.core.promotion.StepSchedule.Outcome;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ddl.LockBudget;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import tidemark.core.promotion.StepSchedule.Batch;
-import tidemark.core.promotion.StepSchedule.Outcome;
 
 /**
  * The further sessions on one server, which run batches of steps. Whatever goes wrong here only
@@ -116,11 +114,21 @@ final class BatchSessions {
     long started = System.nanoTime();
     StoredSteps stored = new StoredSteps(session);
     List<StoredSteps.Script> scripts =
-        stored.begin(job.urgent(), job.batch().steps().stream().mapToInt(StepSchedule.Step::number).toArray());
-    boolean mayHang = job.limited() && scripts.stream().anyMatch(StoredSteps.Script::mayRunUsersCode);
-    server.monitor().watch(session, job.subject(), job.urgent(), mayHang ? Optional.of(List.of()) : Optional.empty());
+        stored.begin(
+            job.urgent(),
+            job.batch().steps().stream().mapToInt(StepSchedule.Step::number).toArray());
+    boolean mayHang =
+        job.limited() && scripts.stream().anyMatch(StoredSteps.Script::mayRunUsersCode);
+    server
+        .monitor()
+        .watch(
+            session,
+            job.subject(),
+            job.urgent(),
+            mayHang ? Optional.of(List.of()) : Optional.empty());
     try {
-      session.execute(scripts.stream().map(StoredSteps.Script::guarded).collect(Collectors.joining(";\n")));
+      session.execute(
+          scripts.stream().map(StoredSteps.Script::guarded).collect(Collectors.joining(";\n")));
     } finally {
       server.monitor().endWatch(session);
     }

@@ -4,7 +4,11 @@ import java.sql.SQLException;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.io.replica.layout.TableLayout;
-/** Estimates how long a promotion keeps writers waiting. The rates are from journal/quick-promotion.md. */
+
+/**
+ * Estimates how long a promotion keeps writers waiting. The rates are from
+ * journal/quick-promotion.md.
+ */
 final class ConversionTime {
   private static final double FIXED_SECONDS = 0.7;
 
@@ -19,18 +23,27 @@ final class ConversionTime {
 
   static double estimate(ReachableServers.Best best, ConversionSteps steps) throws SQLException {
     int sessions = BatchSessions.countOn(best.primary().session());
-    double seconds = FIXED_SECONDS + steps.countBeforeWrites() * (SERIAL_SECONDS_PER_STEP + PARALLEL_SECONDS_PER_STEP / sessions);
+    double seconds =
+        FIXED_SECONDS
+            + steps.countBeforeWrites()
+                * (SERIAL_SECONDS_PER_STEP + PARALLEL_SECONDS_PER_STEP / sessions);
     // One table is read by one session.
     seconds +=
-        best.primary().session().number(
-                "SELECT coalesce(greatest(max(bytes), sum(bytes) / ?), 0)::int8 FROM (SELECT sum(pg_relation_size(to_regclass(name)))"
-                    + " FROM unnest(?::text[]) name GROUP BY name) scanned(bytes)",
-                sessions,
-                steps.scannedBeforeWrites().stream().map(table -> new TableLayout(table).current()).toArray(String[]::new))
+        best.primary()
+                .session()
+                .number(
+                    "SELECT coalesce(greatest(max(bytes), sum(bytes) / ?), 0)::int8 FROM (SELECT sum(pg_relation_size(to_regclass(name)))"
+                        + " FROM unnest(?::text[]) name GROUP BY name) scanned(bytes)",
+                    sessions,
+                    steps.scannedBeforeWrites().stream()
+                        .map(table -> new TableLayout(table).current())
+                        .toArray(String[]::new))
             / SCANNED_BYTES_PER_SECOND;
     for (SiteServer shard : best.shards()) {
       if (!shard.equals(best.primary())) {
-        seconds += shard.session().number(Sql.load(ConversionTime.class, "size-of-rows.sql")) / GATHERED_BYTES_PER_SECOND;
+        seconds +=
+            shard.session().number(Sql.load(ConversionTime.class, "size-of-rows.sql"))
+                / GATHERED_BYTES_PER_SECOND;
       }
     }
     return Math.round(seconds * 10) / 10.0;

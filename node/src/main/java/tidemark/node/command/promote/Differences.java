@@ -16,7 +16,7 @@ public final class Differences {
   static Optional<Problem> beforeFencing(Map<String, String> differences, Accepted accepted) {
     return unaccepted(
         "the promoted database would not equal the source",
-LeftOut.all(differences),
+        LeftOut.all(differences),
         "Remove the cause, and try again.",
         accepted);
   }

@@ -20,6 +20,7 @@ import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.io.promotion.OwnerCheck;
 import tidemark.node.io.promotion.PromotionReadiness;
+
 /** Makes a promotion's checks and its plan, and changes nothing. */
 public final class DryRun {
   /**
@@ -31,15 +32,21 @@ public final class DryRun {
    *     null if there is no plan
    */
   public record Forecast(
-      List<Problem> problems, List<PromotionReport.LeftOut> leftOut, List<String> notes, Double secondsWithoutWrites) {
+      List<Problem> problems,
+      List<PromotionReport.LeftOut> leftOut,
+      List<String> notes,
+      Double secondsWithoutWrites) {
     public String text() {
       List<String> lines = new ArrayList<>(notes);
       lines.addAll(PromotionReport.lines("To be left out", leftOut));
       if (secondsWithoutWrites != null) {
-        lines.add("Expect about %d s without writes.".formatted((long) Math.ceil(secondsWithoutWrites)));
+        lines.add(
+            "Expect about %d s without writes.".formatted((long) Math.ceil(secondsWithoutWrites)));
       }
       problems.forEach(problem -> lines.add("\nERROR: " + problem));
-      lines.add("\nNothing was changed. " + (problems.isEmpty() ? "No obstacle was found." : "A promotion would fail."));
+      lines.add(
+          "\nNothing was changed. "
+              + (problems.isEmpty() ? "No obstacle was found." : "A promotion would fail."));
       return String.join("\n", lines);
     }
   }
@@ -61,16 +68,23 @@ public final class DryRun {
     } catch (SQLException e) {
       throw new ProblemException("the dry run was interrupted", e.getMessage(), "Run it again.");
     }
-    return new Forecast(List.copyOf(run.problems), PromotionReport.LeftOut.all(run.leftOut), run.notes, run.seconds);
+    return new Forecast(
+        List.copyOf(run.problems),
+        PromotionReport.LeftOut.all(run.leftOut),
+        run.notes,
+        run.seconds);
   }
 
   private void checkAll(Scope scope) throws Exception {
     ReachableServers reachable = new ReachableServers(scope, request.servers(), notes::add);
     if (reachable.phases().stream().anyMatch(PromotionPhase.REPLICATING::isBefore)) {
       throw new ProblemException(
-          "the promotion of this site has begun already", "", "To finish it, or to see its report, leave out --dry-run.");
+          "the promotion of this site has begun already",
+          "",
+          "To finish it, or to see its report, leave out --dry-run.");
     }
-    Preparation preparation = new Preparation(scope, request, reachable, notes::add, PromotionHooks.NONE);
+    Preparation preparation =
+        new Preparation(scope, request, reachable, notes::add, PromotionHooks.NONE);
     preparation.checkRequest();
     note(
         () -> {
@@ -91,12 +105,18 @@ public final class DryRun {
     if (request.sourceLost()) {
       definitions = checks.stored();
       note(() -> checks.beforeFencing(PromotionInputs.withoutQueues()));
-      note(() -> UnknownPartitions.check(best.shards().get(0), reachable.endings(best).choose(request.choice()).lsn(), request.choice()));
+      note(
+          () ->
+              UnknownPartitions.check(
+                  best.shards().get(0),
+                  reachable.endings(best).choose(request.choice()).lsn(),
+                  request.choice()));
     } else {
       OldSource source = OldSource.open(scope, request.source().orElseThrow(), notes::add);
       problems.addAll(source.obstaclesToStopping());
       OwnerCheck.problem(primary).ifPresent(problems::add);
-      PromotionReadiness.missingRoles(primary, PromotionReadiness.granteesOn(source.session())).ifPresent(problems::add);
+      PromotionReadiness.missingRoles(primary, PromotionReadiness.granteesOn(source.session()))
+          .ifPresent(problems::add);
       for (SiteServer shard : best.shards()) {
         note(() -> ReplicationDrain.refuseIfStuck(shard.closed(best.resolved().lsn())));
       }

@@ -139,8 +139,7 @@ final class FormerStates {
         copy.session().execute("BEGIN");
         new FormerState(copy.session()).restoreBookkeeping();
       }
-      UnknownPartitions.check(
-          endings.shards().get(0), endings.choose(choice).lsn(), choice);
+      UnknownPartitions.check(endings.shards().get(0), endings.choose(choice).lsn(), choice);
     } finally {
       for (SiteServer copy : goingBack) {
         copy.session().execute("ROLLBACK");

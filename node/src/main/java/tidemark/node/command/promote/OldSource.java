@@ -1,6 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.node.io.promotion.PromotionReadiness;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,10 +11,10 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.promotion.PromotionReadiness;
 import tidemark.node.io.sequence.SequenceReader;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
@@ -63,7 +62,13 @@ final class OldSource implements AutoCloseable {
   private boolean fenced;
   private boolean released;
 
-  private OldSource(DatabaseUri uri, Session session, Session impatient, SourceStop stop, ProgressListener listener) throws SQLException {
+  private OldSource(
+      DatabaseUri uri,
+      Session session,
+      Session impatient,
+      SourceStop stop,
+      ProgressListener listener)
+      throws SQLException {
     this.impatient = impatient;
     reader = new DefinitionReader(impatient);
     this.uri = uri;
@@ -82,7 +87,12 @@ final class OldSource implements AutoCloseable {
       // that is down, the wait comes at the first endOfWal, before anything has been changed.
       session.execute("SET synchronous_commit = on");
       OldSource opened =
-          new OldSource(uri, session, source.open(scope, "promote"), SourceStop.connect(scope, uri, "promote"), listener);
+          new OldSource(
+              uri,
+              session,
+              source.open(scope, "promote"),
+              SourceStop.connect(scope, uri, "promote"),
+              listener);
       Runtime.getRuntime().addShutdownHook(opened.onSignal);
       return scope.own(opened);
     } catch (SQLException e) {
@@ -118,23 +128,26 @@ final class OldSource implements AutoCloseable {
   }
 
   List<Problem> obstaclesToStopping() throws SQLException {
-    List<Problem> obstacles = new ArrayList<>(PromotionReadiness.lackOfRightsToStop(session).stream().toList());
+    List<Problem> obstacles =
+        new ArrayList<>(PromotionReadiness.lackOfRightsToStop(session).stream().toList());
     List<String> subscriptions =
         session.texts(
             "SELECT subname::text FROM pg_subscription JOIN pg_database d ON d.oid = subdbid"
                 + " WHERE subenabled AND datname = current_database()");
     if (!subscriptions.isEmpty()) {
-      obstacles.add(new Problem(
-          "the source has enabled subscriptions: " + String.join(", ", subscriptions),
-          "The promoted database will not have them, and what they bring would be lost.",
-          "Run ALTER SUBSCRIPTION ... DISABLE for each, and try again."));
+      obstacles.add(
+          new Problem(
+              "the source has enabled subscriptions: " + String.join(", ", subscriptions),
+              "The promoted database will not have them, and what they bring would be lost.",
+              "Run ALTER SUBSCRIPTION ... DISABLE for each, and try again."));
     }
     if (session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())")) {
-      obstacles.add(new Problem(
-          "the source has prepared transactions",
-          "They cannot be finished in a closed database, and would be lost.",
-          "Finish those in pg_prepared_xacts, and try again."));
+      obstacles.add(
+          new Problem(
+              "the source has prepared transactions",
+              "They cannot be finished in a closed database, and would be lost.",
+              "Finish those in pg_prepared_xacts, and try again."));
     }
     return obstacles;
   }
@@ -340,7 +353,8 @@ final class OldSource implements AutoCloseable {
    */
   String definitions() throws SQLException, InterruptedException {
     for (long since = System.nanoTime(); System.nanoTime() - since < DDL_TIMEOUT.toNanos(); ) {
-      Optional<DefinitionReading> reading = tryReadingDefinitions().filter(DefinitionReading::isExact);
+      Optional<DefinitionReading> reading =
+          tryReadingDefinitions().filter(DefinitionReading::isExact);
       if (reading.isPresent()) {
         return reading.get().body();
       }

@@ -18,6 +18,7 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.tag.TaggedRows;
+
 /**
  * Rewinds the large tables that a {@link RewindToLsn} would have to scan, on several sessions, each
  * with its own range of pages. No reader sees a difference, so the ranges need not commit together,
@@ -47,7 +48,8 @@ record ParallelRewind(SiteServer copy, Lsn lsn) {
           && pages(layout.current()) + pages(layout.undo()) > PAGES_PER_RANGE) {
         // All keys are free before the first row comes back.
         long removed = inRanges(layout.current(), range -> RewindToLsn.removal(table, lsn, range));
-        long restored = inRanges(layout.undo(), range -> RewindToLsn.restoration(table, lsn, range));
+        long restored =
+            inRanges(layout.undo(), range -> RewindToLsn.restoration(table, lsn, range));
         done.put(table.id(), new RewindToLsn.Undone(table.qualifiedName(), removed, restored));
       }
     }
@@ -55,7 +57,9 @@ record ParallelRewind(SiteServer copy, Lsn lsn) {
   }
 
   private long pages(String storage) throws SQLException {
-    return copy.session().number("SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int", storage);
+    return copy.session()
+        .number(
+            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int", storage);
   }
 
   /** Runs a query that counts rows for each range, and returns the sum. */
@@ -64,14 +68,19 @@ record ParallelRewind(SiteServer copy, Lsn lsn) {
     String token = copy.token();
     AtomicLong next = new AtomicLong();
     AtomicLong rows = new AtomicLong();
-    int sessions = (int) Math.min(BatchSessions.countOn(copy.session()), 1 + pages / PAGES_PER_RANGE);
+    int sessions =
+        (int) Math.min(BatchSessions.countOn(copy.session()), 1 + pages / PAGES_PER_RANGE);
     try (Scope scope = new Scope()) {
       Task task =
           () -> {
             Session session = copy.openFurther(scope, token);
-            copy.monitor().watch(session, "rolling back a large transaction", true, Optional.empty());
-            for (long first = next.getAndAdd(PAGES_PER_RANGE); first < pages; first = next.getAndAdd(PAGES_PER_RANGE)) {
-              String range = "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(first, first + PAGES_PER_RANGE);
+            copy.monitor()
+                .watch(session, "rolling back a large transaction", true, Optional.empty());
+            for (long first = next.getAndAdd(PAGES_PER_RANGE);
+                first < pages;
+                first = next.getAndAdd(PAGES_PER_RANGE)) {
+              String range =
+                  "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(first, first + PAGES_PER_RANGE);
               rows.addAndGet(session.number(query.apply(range)));
             }
             copy.monitor().endWatch(session);

@@ -1,7 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.node.command.promote.convert.ConversionPlanner;
-import tidemark.node.io.promotion.OwnerCheck;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,17 +13,14 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Config;
-import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.contents.SourceContents;
 import tidemark.node.command.promote.convert.ConversionCheck;
+import tidemark.node.command.promote.convert.ConversionPlanner;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
-import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.DefinitionReading;
-import tidemark.node.io.definitions.ReservedWords;
+import tidemark.node.io.promotion.OwnerCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.sequence.SequenceReader;
 
@@ -41,8 +36,11 @@ record PreFenceChecks(ReachableServers.Best best) {
     ConversionPlanner.rehearse(best.primary().session(), definitions);
   }
 
-  /** Adds the reasons to refuse a planned promotion, and returns the definitions that it would use. */
-  DefinitionChoice compareWithSource(Config config, OldSource source, Set<Problem> problems) throws SQLException {
+  /**
+   * Adds the reasons to refuse a planned promotion, and returns the definitions that it would use.
+   */
+  DefinitionChoice compareWithSource(Config config, OldSource source, Set<Problem> problems)
+      throws SQLException {
     DefinitionChoice stored = stored();
     Optional<DefinitionReading> reading = source.tryReadingDefinitions();
     source.problemWithDefinitions().ifPresent(problems::add);
@@ -61,7 +59,8 @@ record PreFenceChecks(ReachableServers.Best best) {
     }
     Map<String, String> omissions =
         tables.lastingOmissions(stored.outline(), config.selection()::selects);
-    SourceContents contents = SourceContents.of(source.impatientSession(), best.primary().session(), config);
+    SourceContents contents =
+        SourceContents.of(source.impatientSession(), best.primary().session(), config);
     differences(contents, omissions, config).ifPresent(problems::add);
     return definitions;
   }
@@ -92,7 +91,9 @@ record PreFenceChecks(ReachableServers.Best best) {
     PromotedTables tables = stored().outline();
     Map<String, String> omissions = tables.omissions();
     omissions.keySet().removeIf(what -> planned && what.equals(SourceContents.LARGE_OBJECTS));
-    List<String> lines = new ArrayList<>(PromotionReport.lines("To be left out", PromotionReport.LeftOut.all(omissions)));
+    List<String> lines =
+        new ArrayList<>(
+            PromotionReport.lines("To be left out", PromotionReport.LeftOut.all(omissions)));
     OwnerCheck.problem(best.primary().session())
         .ifPresent(it -> lines.add("%s. %s %s".formatted(it.message(), it.detail(), it.hint())));
     tables.emptied().filter(unused -> !planned).ifPresent(lines::add);

@@ -57,7 +57,8 @@ final class Preparation {
     this.reachable = reachable;
     this.listener = listener;
     this.hooks = hooks;
-    withQueues = !request.sourceLost() || request.config().filter(LocalNodes::mayHaveQueues).isPresent();
+    withQueues =
+        !request.sourceLost() || request.config().filter(LocalNodes::mayHaveQueues).isPresent();
   }
 
   Drained run() throws Exception {
@@ -112,9 +113,7 @@ final class Preparation {
         : "The source's database will be closed, and its clients disconnected.";
   }
 
-  /**
-   * Present for a site that has no state but the one from before it began to be filled anew.
-   */
+  /** Present for a site that has no state but the one from before it began to be filled anew. */
   Optional<String> noteOfFormerState() throws SQLException {
     FormerStates former = new FormerStates(reachable);
     if (!former.areNeeded()) {

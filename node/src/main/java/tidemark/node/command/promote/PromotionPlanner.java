@@ -1,8 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.node.io.promotion.OwnerCheck;
-import tidemark.node.io.promotion.SourceNames;
-import tidemark.node.io.definitions.DefinitionParser;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.List;
@@ -22,7 +19,9 @@ import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.command.promote.sequence.SequencePlanner;
-import tidemark.node.io.definitions.ReservedWords;
+import tidemark.node.io.definitions.DefinitionParser;
+import tidemark.node.io.promotion.OwnerCheck;
+import tidemark.node.io.promotion.SourceNames;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.follow.CarriedObjects;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -79,8 +78,12 @@ final class PromotionPlanner {
               .formatted(table));
     }
     server.session().execute("BEGIN; " + Sql.load(getClass(), "step-functions.sql"));
-    server.session().execute(Sql.template(getClass(), "run-as.sql", Map.of("unassumable", OwnerCheck.queryForSteps())));
- server.session().execute(Sql.load(getClass(), "run-harmless.sql"));
+    server
+        .session()
+        .execute(
+            Sql.template(
+                getClass(), "run-as.sql", Map.of("unassumable", OwnerCheck.queryForSteps())));
+    server.session().execute(Sql.load(getClass(), "run-harmless.sql"));
     server.session().execute(SourceNames.checkFunction());
     server.session().execute(ReaderSchema.pinSearchPath());
     if (isPrimary) {
@@ -126,7 +129,9 @@ final class PromotionPlanner {
     new CarriedObjects(session).withdraw();
     Map<Integer, RewindToLsn.Undone> large = new ParallelRewind(copy, lsn).run();
     session.execute("BEGIN");
-    List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead(), inputs.planned() && copy.isUnchangedSince(lsn), large);
+    List<RewindToLsn.Undone> undone =
+        new RewindToLsn(session, lsn)
+            .run(copy.isBehindHead(), inputs.planned() && copy.isUnchangedSince(lsn), large);
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
     session.execute("COMMIT");
     copy.endWatch();

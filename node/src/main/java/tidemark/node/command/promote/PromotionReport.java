@@ -38,7 +38,9 @@ public record PromotionReport(
   /** A definition, and why it is missing. */
   public record LeftOut(String what, String why) {
     static List<LeftOut> all(Map<String, String> reasons) {
-      return reasons.entrySet().stream().map(each -> new LeftOut(each.getKey(), each.getValue())).toList();
+      return reasons.entrySet().stream()
+          .map(each -> new LeftOut(each.getKey(), each.getValue()))
+          .toList();
     }
   }
 

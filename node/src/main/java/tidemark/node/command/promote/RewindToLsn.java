@@ -1,8 +1,6 @@
 package tidemark.node.command.promote;
 
 import com.google.common.collect.Lists;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.LargeValue;
@@ -69,7 +69,8 @@ public final class RewindToLsn {
    * @param isLastCommit whether the copy is known to have no part of a later commit
    * @param done the tables that a {@link ParallelRewind} has rewound
    */
-  public List<Undone> run(boolean behindHead, boolean isLastCommit, Map<Integer, Undone> done) throws SQLException {
+  public List<Undone> run(boolean behindHead, boolean isLastCommit, Map<Integer, Undone> done)
+      throws SQLException {
     CatalogVersions catalogVersions = new CatalogVersions(session);
     List<CatalogVersions.Entry> later = catalogVersions.above(lsn);
     Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
@@ -80,8 +81,10 @@ public final class RewindToLsn {
         new QuarantineTable(session).closeIn(Catalog.EMPTY, lsn).closed().keySet();
     List<Table> whole =
         catalog.tables().stream().filter(table -> !quarantined.contains(table.id())).toList();
-    whole.stream().filter(table -> done.containsKey(table.id()))
-        .forEach(table -> count(table, done.get(table.id()).removed(), done.get(table.id()).restored()));
+    whole.stream()
+        .filter(table -> done.containsKey(table.id()))
+        .forEach(
+            table -> count(table, done.get(table.id()).removed(), done.get(table.id()).restored()));
     whole = whole.stream().filter(table -> !done.containsKey(table.id())).toList();
     Set<Integer> tagged = TaggedRows.tablesAbove(session, lsn);
     for (Table table : whole) {
@@ -94,7 +97,8 @@ public final class RewindToLsn {
     }
     session.execute("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off");
     removeInserted();
-    List<Table> suspects = whole.stream().filter(table -> !isLastCommit || tagged.contains(table.id())).toList();
+    List<Table> suspects =
+        whole.stream().filter(table -> !isLastCommit || tagged.contains(table.id())).toList();
     for (List<Table> some : Lists.partition(suspects, TABLES_PER_QUERY)) {
       for (Table table : changedAmong(some)) {
         restore(table);
@@ -107,7 +111,11 @@ public final class RewindToLsn {
   private List<Table> changedAmong(List<Table> some) throws SQLException {
     String query =
         IntStream.range(0, some.size())
-            .mapToObj(i -> "(SELECT %d FROM %s WHERE %s LIMIT 1)".formatted(i, new TableLayout(some.get(i)).undo(), TaggedRows.endsAbove(lsn)))
+            .mapToObj(
+                i ->
+                    "(SELECT %d FROM %s WHERE %s LIMIT 1)"
+                        .formatted(
+                            i, new TableLayout(some.get(i)).undo(), TaggedRows.endsAbove(lsn)))
             .collect(Collectors.joining(" UNION ALL "));
     // Rolled back, so that only the tables that change stay locked.
     session.execute("SAVEPOINT looking");
@@ -142,7 +150,12 @@ public final class RewindToLsn {
              put AS (INSERT INTO %2$s (%3$s) SELECT %3$s FROM back RETURNING 1)
         SELECT count(*) FROM put
         """
-        .formatted(layout.undo(), layout.current(), Sql.list(Sql.columns(table), "_tm_from"), condition, TaggedRows.currentAt(lsn));
+        .formatted(
+            layout.undo(),
+            layout.current(),
+            Sql.list(Sql.columns(table), "_tm_from"),
+            condition,
+            TaggedRows.currentAt(lsn));
   }
 
   private void removeInserted() throws SQLException {

@@ -1,13 +1,12 @@
 package tidemark.node.command.promote;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import tidemark.node.base.postgres.Session;
 
 /**
@@ -53,7 +52,9 @@ final class SessionMonitor {
     this.listener = listener;
   }
 
-  /** If {@code toPutOff} is present, a session that takes long is ended, and those steps put off. */
+  /**
+   * If {@code toPutOff} is present, a session that takes long is ended, and those steps put off.
+   */
   void watch(Session working, String subject, boolean urgent, Optional<List<Integer>> toPutOff) {
     ownPids.add(Integer.toString(working.backendPid()));
     watched.put(working.backendPid(), new Watched(subject, urgent, toPutOff));
@@ -79,7 +80,10 @@ final class SessionMonitor {
     List<String> blockers = session.texts("SELECT unnest(pg_blocking_pids(?))::text", pid);
     if (step.urgent) {
       SiteServer.end(
-          session, blockers.stream().filter(each -> step.blockers.contains(each) && !ownPids.contains(each)).toList());
+          session,
+          blockers.stream()
+              .filter(each -> step.blockers.contains(each) && !ownPids.contains(each))
+              .toList());
     }
     step.blockers = blockers;
     long now = System.nanoTime();
@@ -109,7 +113,8 @@ final class SessionMonitor {
     }
     for (int number : step.toPutOff.orElseThrow()) {
       listener.say(
-          "  %s takes long, and is put off until the other tables are open".formatted(step.subject));
+          "  %s takes long, and is put off until the other tables are open"
+              .formatted(step.subject));
       session.call("UPDATE tidemark.promotion_step SET put_off = true WHERE number = ?", number);
       hasPutOff = true;
     }

@@ -1,6 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.node.io.definitions.DefinitionParser;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +25,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.definitions.DefinitionParser;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -121,7 +120,10 @@ final class SiteServer {
     return session;
   }
 
-  /** A further session, whose commits only a later {@link #flush} makes durable, on the server that has this {@link #token}. */
+  /**
+   * A further session, whose commits only a later {@link #flush} makes durable, on the server that
+   * has this {@link #token}.
+   */
   Session openFurther(Scope scope, String token) throws SQLException {
     Session further = connect(scope, uri);
     PromotionLock.share(further);

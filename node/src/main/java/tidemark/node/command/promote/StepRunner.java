@@ -1,28 +1,25 @@
 package tidemark.node.command.promote;
 
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.postgresql.util.PSQLException;
+import tidemark.core.ProblemException;
 import tidemark.core.promotion.StepSchedule;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.StoredSteps.Script;
 import tidemark.node.command.promote.StoredSteps.Unfinished;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multimap;
-import java.sql.SQLException;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalInt;
-import org.postgresql.util.PSQLException;
-import tidemark.core.ProblemException;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.ConversionPhase;
-import tidemark.node.command.promote.convert.ConversionStep;
 import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 
 /**
- * Runs the steps that are stored in one server, each in the transaction that marks it as done. A {@link StepSchedule} says which run together.
+ * Runs the steps that are stored in one server, each in the transaction that marks it as done. A
+ * {@link StepSchedule} says which run together.
  *
  * <p>A user's function may never return. So until all tables are open, a step that runs as another
  * role is <em>put off</em> if it takes long. Its table stays closed, and it gets all the time that
@@ -84,7 +81,8 @@ final class StepRunner {
   }
 
   /** Returns whether another pass may get further. */
-  private boolean pass(ConversionPhase phase, boolean urgent) throws SQLException, InterruptedException {
+  private boolean pass(ConversionPhase phase, boolean urgent)
+      throws SQLException, InterruptedException {
     Map<Integer, Unfinished> steps = stored.unfinished();
     if (!patient && steps.values().stream().anyMatch(Unfinished::putOff)) {
       stored.passOver(phase);
@@ -110,7 +108,8 @@ final class StepRunner {
         batches.start(batch, steps.get(batch.steps().get(0).number()).subject(), urgent, limited);
       } else if (work.get() instanceof StepSchedule.Omission omission) {
         String awaited = steps.get(omission.awaited()).subject();
-        stored.leaveOut(omission.step().number(), "it needs %s, which was left out".formatted(awaited));
+        stored.leaveOut(
+            omission.step().number(), "it needs %s, which was left out".formatted(awaited));
         helped |= steps.get(omission.step().number()).putOff();
       } else if (work.get() instanceof StepSchedule.Single single) {
         Unfinished step = steps.get(single.step().number());
@@ -142,8 +141,15 @@ final class StepRunner {
     }
     Script script = scripts.get(0);
     server.announce(step.subject());
-    server.monitor().watch(
-        session, step.subject(), urgent, limited && script.mayRunUsersCode() ? Optional.of(List.of(script.number())) : Optional.empty());
+    server
+        .monitor()
+        .watch(
+            session,
+            step.subject(),
+            urgent,
+            limited && script.mayRunUsersCode()
+                ? Optional.of(List.of(script.number()))
+                : Optional.empty());
     boolean done = finish(step.subject(), script, urgent);
     server.endWatch();
     return done;

@@ -15,10 +15,12 @@ import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 /** One session's access to {@code tidemark.promotion_step}. */
 record StoredSteps(Session session) {
   /** For a session that runs steps. */
-  static final String SETTINGS = "SET check_function_bodies = off; SET row_security = on; SET plan_cache_mode = force_generic_plan";
+  static final String SETTINGS =
+      "SET check_function_bodies = off; SET row_security = on; SET plan_cache_mode = force_generic_plan";
 
   /** A step that is not done. */
-  record Unfinished(StepSchedule.Step step, ConversionPhase phase, String subject, boolean putOff) {}
+  record Unfinished(
+      StepSchedule.Step step, ConversionPhase phase, String subject, boolean putOff) {}
 
   /** What a step runs; see {@link ConversionStep}. */
   record Script(int number, String guard, String sql, String clear, OnFailure onFailure) {
@@ -44,7 +46,8 @@ record StoredSteps(Session session) {
   boolean hasUnfinished(ConversionPhase phase, boolean onlyUntried) throws SQLException {
     return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = ? AND NOT done AND (failure IS NULL OR NOT ?))",
-        phase.name(), onlyUntried);
+        phase.name(),
+        onlyUntried);
   }
 
   /** By their numbers. A step that has failed is likely to fail again, and so is run singly. */
@@ -81,7 +84,13 @@ record StoredSteps(Session session) {
   List<Script> scripts(int... numbers) throws SQLException {
     return session.list(
         "SELECT number, guard, sql, clear, on_failure FROM tidemark.promotion_step WHERE number = ANY (?) AND NOT done ORDER BY number FOR UPDATE",
-        row -> new Script(row.getInt(1), row.getString(2), row.getString(3), row.getString(4), OnFailure.valueOf(row.getString(5))),
+        row ->
+            new Script(
+                row.getInt(1),
+                row.getString(2),
+                row.getString(3),
+                row.getString(4),
+                OnFailure.valueOf(row.getString(5))),
         (Object) numbers);
   }
 
@@ -95,7 +104,8 @@ record StoredSteps(Session session) {
 
   /** Begins a transaction, and returns the {@link #scripts}. */
   List<Script> begin(boolean urgent, int... numbers) throws SQLException {
-    return new StoredSteps(session.guardedBy(beginning(urgent).toArray(String[]::new))).scripts(numbers);
+    return new StoredSteps(session.guardedBy(beginning(urgent).toArray(String[]::new)))
+        .scripts(numbers);
   }
 
   /** Marks the steps as done, each with an equal share of their time, and commits. */
@@ -107,11 +117,16 @@ record StoredSteps(Session session) {
   }
 
   void leaveOut(int number, String reason) throws SQLException {
-    session.call("UPDATE tidemark.promotion_step SET failure = ?, put_off = false WHERE number = ? AND NOT done", reason, number);
+    session.call(
+        "UPDATE tidemark.promotion_step SET failure = ?, put_off = false WHERE number = ? AND NOT done",
+        reason,
+        number);
   }
 
   /** Says why the phase's steps that were put off are not run now. */
   void passOver(ConversionPhase phase) throws SQLException {
-    session.call("UPDATE tidemark.promotion_step SET failure = 'it was put off' WHERE phase = ? AND put_off AND NOT done", phase.name());
+    session.call(
+        "UPDATE tidemark.promotion_step SET failure = 'it was put off' WHERE phase = ? AND put_off AND NOT done",
+        phase.name());
   }
 }

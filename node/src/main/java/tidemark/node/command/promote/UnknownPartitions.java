@@ -1,6 +1,5 @@
 package tidemark.node.command.promote;
 
-import tidemark.node.io.definitions.DefinitionParser;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +11,7 @@ import tidemark.core.quarantine.PromotionChoice;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.DefinitionChoice;
-import tidemark.node.io.definitions.ReservedWords;
+import tidemark.node.io.definitions.DefinitionParser;
 import tidemark.node.io.replica.StoredLayout;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 
@@ -43,7 +42,8 @@ public final class UnknownPartitions {
             : Optional.empty();
     if (latest.isPresent()) {
       refuse(
-          server, new DefinitionParser(server),
+          server,
+          new DefinitionParser(server),
           latest.get().source(),
           latest.get().since(),
           choice,
@@ -52,15 +52,18 @@ public final class UnknownPartitions {
   }
 
   private static void refuse(
-      Session copy, DefinitionParser parser, Catalog catalog, Lsn lsn, PromotionChoice choice, String remedy)
+      Session copy,
+      DefinitionParser parser,
+      Catalog catalog,
+      Lsn lsn,
+      PromotionChoice choice,
+      String remedy)
       throws SQLException {
     if (catalog.parents().isEmpty()) {
       return;
     }
     List<String> parents =
-        DefinitionChoice.stored(copy, parser, lsn, catalog, lsn)
-            .outline()
-            .undescribedParents();
+        DefinitionChoice.stored(copy, parser, lsn, catalog, lsn).outline().undescribedParents();
     if (!choice.without().containsAll(parents)) {
       throw new ProblemException(
           "the bounds of some partitions of %s are unknown".formatted(String.join(", ", parents)),

@@ -7,7 +7,8 @@
  * and stores in each server a list of SQL steps, which it then runs. Before those, a sharded site
  * is gathered into one of its shards ({@link tidemark.node.command.promote.Gathering}). Each of
  * these stages records its result in the servers, in the transaction that produces it, so a
- * repeated promotion resumes where the last one stopped ({@link tidemark.core.promotion.PromotionMachine}). Start with {@link
+ * repeated promotion resumes where the last one stopped ({@link
+ * tidemark.core.promotion.PromotionMachine}). Start with {@link
  * tidemark.node.command.promote.Promotion}.
  *
  * <p>What logical decoding does not carry has to be on the replica beforehand. {@link

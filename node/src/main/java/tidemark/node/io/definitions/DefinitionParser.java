@@ -3,6 +3,7 @@ package tidemark.node.io.definitions;
 import java.sql.SQLException;
 import java.util.List;
 import tidemark.node.base.postgres.Session;
+
 /**
  * Parses the source's definitions for one server of the replica. It keeps the last ones, which a
  * promotion needs several times while writes are stopped.

@@ -6,6 +6,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+
 /** Finds the owners of the source's objects that Tidemark's role on the replica cannot act as. */
 public final class OwnerCheck {
   private static final String LAST_READ =
@@ -28,7 +29,8 @@ public final class OwnerCheck {
                 new Problem(
                     "Tidemark's role cannot act as " + roles,
                     "A promotion leaves out the functions, views and rules of ordinary users, with all that needs them.",
-                    "Create any such role that is missing, and run: GRANT %s TO %s".formatted(roles, user)));
+                    "Create any such role that is missing, and run: GRANT %s TO %s"
+                        .formatted(roles, user)));
   }
 
   /** The same check as a query, for the steps of a promotion. */

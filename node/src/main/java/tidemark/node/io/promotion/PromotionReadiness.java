@@ -18,6 +18,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.replica.PromotedCheck;
+
 /** Finds the lasting reasons for which a promotion would fail, long before one is needed. */
 public final class PromotionReadiness {
   private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
@@ -39,21 +40,28 @@ public final class PromotionReadiness {
   /** For {@code check} and the status, which report a server that does not answer themselves. */
   public static List<Problem> warnings(Config config) {
     List<Problem> found = new ArrayList<>();
-    if (config.accepted().has(Accepted.Kind.NO_PROMOTION) || !(config.source() instanceof DatabaseUri uri)) {
+    if (config.accepted().has(Accepted.Kind.NO_PROMOTION)
+        || !(config.source() instanceof DatabaseUri uri)) {
       return found;
     }
     List<String> grantees = List.of();
     try (Scope scope = new Scope()) {
-      Session source = Database.source(uri).open(scope, "check").withNetworkTimeout(NETWORK_TIMEOUT);
-      lackOfRightsToStop(source).ifPresent(lack -> found.add(asWarning("a planned promotion", lack)));
+      Session source =
+          Database.source(uri).open(scope, "check").withNetworkTimeout(NETWORK_TIMEOUT);
+      lackOfRightsToStop(source)
+          .ifPresent(lack -> found.add(asWarning("a planned promotion", lack)));
       grantees = granteesOn(source);
     } catch (SQLException | ProblemException e) {
       // The copies can still be promoted.
     }
     for (Site site : config.sites()) {
       try (Scope scope = new Scope()) {
-        Session copy = Database.replica(site.copies().get(0).uri()).open(scope, "check").withNetworkTimeout(NETWORK_TIMEOUT);
-        for (Problem problem : PromotedCheck.isPromoted(copy) ? List.<Problem>of() : on(copy, grantees)) {
+        Session copy =
+            Database.replica(site.copies().get(0).uri())
+                .open(scope, "check")
+                .withNetworkTimeout(NETWORK_TIMEOUT);
+        for (Problem problem :
+            PromotedCheck.isPromoted(copy) ? List.<Problem>of() : on(copy, grantees)) {
           found.add(asWarning("a promotion of site " + site.name(), problem));
         }
       } catch (SQLException | ProblemException e) {
@@ -76,7 +84,8 @@ public final class PromotionReadiness {
   }
 
   private static Problem asWarning(String what, Problem problem) {
-    return new Problem("%s would fail: %s".formatted(what, problem.message()), problem.detail(), problem.hint());
+    return new Problem(
+        "%s would fail: %s".formatted(what, problem.message()), problem.detail(), problem.hint());
   }
 
   public static Optional<Problem> lackOfRightsToStop(Session source) throws SQLException {
@@ -98,7 +107,8 @@ public final class PromotionReadiness {
     return source.texts(GRANTEES);
   }
 
-  public static Optional<Problem> missingRoles(Session copy, List<String> grantees) throws SQLException {
+  public static Optional<Problem> missingRoles(Session copy, List<String> grantees)
+      throws SQLException {
     List<String> missing =
         copy.texts(
             "SELECT quote_ident(name) FROM unnest(?::text[]) name WHERE to_regrole(quote_ident(name)) IS NULL",
@@ -109,7 +119,8 @@ public final class PromotionReadiness {
     int named = Math.min(MOST_NAMED, missing.size());
     return Optional.of(
         new Problem(
-            "the replica lacks roles of the source: " + String.join(", ", missing.subList(0, named))
+            "the replica lacks roles of the source: "
+                + String.join(", ", missing.subList(0, named))
                 + (named < missing.size() ? ", and %d more".formatted(missing.size() - named) : ""),
             "The grants and policies that name those roles would be left out.",
             "Create the roles on the replica, as \"pg_dumpall --roles-only\" prints them."));

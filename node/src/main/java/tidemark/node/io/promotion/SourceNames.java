@@ -1,11 +1,11 @@
 package tidemark.node.io.promotion;
 
-import tidemark.core.Problem;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.Problem;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
@@ -61,7 +61,9 @@ public final class SourceNames {
   public List<Problem> taken(Session copy) throws SQLException {
     List<Claim> claims =
         byName.entrySet().stream()
-            .flatMap(each -> each.getValue().stream().map(name -> claim(each.getKey(), name.owner(), false)))
+            .flatMap(
+                each ->
+                    each.getValue().stream().map(name -> claim(each.getKey(), name.owner(), false)))
             .distinct()
             .toList();
     return copy.list(
@@ -69,8 +71,10 @@ public final class SourceNames {
             .formatted(holders("?::json"), new CarriedObjects(copy).oids()),
         row ->
             new Problem(
-                "%s on the replica has the name of one of the source's objects".formatted(row.getString(1)),
-                "The owner is %s, who does not own it on the source. The source's definitions would use it.".formatted(row.getString(2)),
+                "%s on the replica has the name of one of the source's objects"
+                    .formatted(row.getString(1)),
+                "The owner is %s, who does not own it on the source. The source's definitions would use it."
+                    .formatted(row.getString(2)),
                 "Rename or drop it on the replica, and promote again."),
         Json.write(claims));
   }

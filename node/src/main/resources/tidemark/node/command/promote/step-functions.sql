@@ -129,7 +129,7 @@ BEGIN
       WHERE attrelid = old
         AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir)) granted(acl, columns),
     aclexplode(acl)
-  WHERE privilege_type = 'SELECT'
+  WHERE privilege_type = 'SELECT' AND grantee <> (SELECT relowner FROM pg_class WHERE oid = old)
     AND NOT EXISTS ( -- What was carried from the source may have been revoked there above the published LSN.
       SELECT FROM tidemark_data.followed f, jsonb_to_recordset(f.granted) carried(role name)
       WHERE relation = old AND role = CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END)

@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.promotion.SourceNames;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.definitions.SqlText;
+import tidemark.node.io.promotion.SourceNames;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /** Finds what would go wrong in one server's conversion, while the promotion can still refuse. */

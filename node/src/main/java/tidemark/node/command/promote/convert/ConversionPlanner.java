@@ -1,16 +1,16 @@
 package tidemark.node.command.promote.convert;
 
-import java.util.Optional;
-import tidemark.node.Json;
-import java.util.Map;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.Table;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
@@ -66,7 +66,8 @@ public final class ConversionPlanner {
             ownObjects,
             ordered,
             rights,
-            portability -> proofs.mayMark() && steps.keysAreProven() && proofs.carryOver(portability),
+            portability ->
+                proofs.mayMark() && steps.keysAreProven() && proofs.carryOver(portability),
             steps);
   }
 
@@ -82,7 +83,8 @@ public final class ConversionPlanner {
   }
 
   /** Plans the steps for a server that is still a replica, and changes nothing there. */
-  public static ConversionSteps rehearse(Session session, DefinitionChoice definitions) throws SQLException {
+  public static ConversionSteps rehearse(Session session, DefinitionChoice definitions)
+      throws SQLException {
     ConversionSteps steps = new ConversionSteps(definitions);
     new ConversionPlanner(session, definitions.outline(), steps).plan(Optional.empty());
     Json.write(steps.rows());
@@ -102,8 +104,8 @@ public final class ConversionPlanner {
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
     if (closed.isPresent()) {
- planClosedTables(session, promotedTables, closed.get(), steps);
-}
+      planClosedTables(session, promotedTables, closed.get(), steps);
+    }
     List<List<Relation>> families = promotedTables.families();
     steps.nextStage();
     for (List<Relation> family : families) {
@@ -193,7 +195,9 @@ public final class ConversionPlanner {
   private void addFoundation() {
     Map<Boolean, List<Statement>> areSequences =
         statementsOf(Stage.FOUNDATION)
-            .collect(Collectors.partitioningBy(each -> each.sql().matches("(?s)CREATE (UNLOGGED )?SEQUENCE .*")));
+            .collect(
+                Collectors.partitioningBy(
+                    each -> each.sql().matches("(?s)CREATE (UNLOGGED )?SEQUENCE .*")));
     for (Statement statement : areSequences.get(false)) {
       steps.nextStage();
       add(statement);
@@ -338,7 +342,10 @@ public final class ConversionPlanner {
     return steps
         .add(phase, constraint.subject(), sql)
         .of(constraint.owner())
-        .writes(constraint.kind() == Constraint.Kind.CHECK ? constraint.owner() : constraint.referenced())
+        .writes(
+            constraint.kind() == Constraint.Kind.CHECK
+                ? constraint.owner()
+                : constraint.referenced())
         .uses(constraint.definition())
         .onFailure(OnFailure.ACCEPT_DUPLICATE);
   }

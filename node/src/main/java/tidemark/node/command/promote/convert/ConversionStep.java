@@ -1,12 +1,12 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.promotion.SourceNames;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import tidemark.node.Json;
 import tidemark.node.io.definitions.Definitions.Name;
+import tidemark.node.io.promotion.SourceNames;
 
 /**
  * One step, while it is being planned.
@@ -60,7 +60,10 @@ public final class ConversionStep {
       OnFailure onFailure,
       Set<String> provides,
       Set<String> needs,
-      String failure, int stage, Set<Integer> reads, Set<Integer> writes) {}
+      String failure,
+      int stage,
+      Set<Integer> reads,
+      Set<Integer> writes) {}
 
   private final int number;
   private final ConversionPhase phase;
@@ -185,7 +188,11 @@ public final class ConversionStep {
   }
 
   /** {@code planned} are the objects that some step creates. */
-  Row row(PromotedTables tables, SourceNames names, Set<Integer> planned, Set<Integer> awaitedFunctions) {
+  Row row(
+      PromotedTables tables,
+      SourceNames names,
+      Set<Integer> planned,
+      Set<Integer> awaitedFunctions) {
     Set<String> needed = new LinkedHashSet<>(needs);
     List<SourceNames.Claim> claims = new ArrayList<>();
     Set<Integer> reads = new LinkedHashSet<>();
@@ -228,6 +235,9 @@ public final class ConversionStep {
         onFailure,
         provides,
         needed,
-        failure, stage, reads, writes);
+        failure,
+        stage,
+        reads,
+        writes);
   }
 }

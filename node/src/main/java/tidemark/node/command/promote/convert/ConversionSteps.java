@@ -1,19 +1,19 @@
 package tidemark.node.command.promote.convert;
 
-import java.util.LinkedHashMap;
-import tidemark.core.schema.Table;
-import tidemark.node.io.promotion.SourceNames;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.DefinitionChoice.Certainty;
+import tidemark.node.io.promotion.SourceNames;
 
 /** One server's steps, while they are being planned. */
 public final class ConversionSteps {
@@ -126,12 +126,16 @@ public final class ConversionSteps {
   /** What is known beforehand to be left out, each with the reason. */
   public Map<String, String> omissions() {
     Map<String, String> omissions = new LinkedHashMap<>();
-    rows().stream().filter(row -> row.failure() != null).forEach(row -> omissions.put(row.subject(), row.failure()));
+    rows().stream()
+        .filter(row -> row.failure() != null)
+        .forEach(row -> omissions.put(row.subject(), row.failure()));
     return omissions;
   }
 
   public long countBeforeWrites() {
-    return steps.stream().filter(step -> step.phase().compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0).count();
+    return steps.stream()
+        .filter(step -> step.phase().compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0)
+        .count();
   }
 
   /** Notes that a step reads all rows of the table before that takes writes. */

@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.DefinitionParser;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -9,10 +8,10 @@ import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.definitions.DefinitionParser;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.KnownDefinitions;
-import tidemark.node.io.definitions.ReservedWords;
 import tidemark.node.io.definitions.StoredDefinitions;
 
 /**
@@ -40,10 +39,7 @@ public record DefinitionChoice(
 
   public static DefinitionChoice exact(Catalog catalog, Definitions body) {
     return new DefinitionChoice(
-        new PromotedTables(catalog, body),
-        Certainty.EXACT,
-        true,
-        Optional.empty());
+        new PromotedTables(catalog, body), Certainty.EXACT, true, Optional.empty());
   }
 
   /**
@@ -54,8 +50,11 @@ public record DefinitionChoice(
   public static DefinitionChoice stored(
       Session copy, DefinitionParser parser, Lsn finalLsn, Catalog catalog, Lsn catalogSince)
       throws SQLException {
-    Optional<KnownDefinitions> known = new StoredDefinitions(copy).at(finalLsn, catalog.source().definers());
-    return known.isEmpty() ? neverRead(catalog) : of(known.get(), parser.parse(known.get().body()), finalLsn, catalog, catalogSince);
+    Optional<KnownDefinitions> known =
+        new StoredDefinitions(copy).at(finalLsn, catalog.source().definers());
+    return known.isEmpty()
+        ? neverRead(catalog)
+        : of(known.get(), parser.parse(known.get().body()), finalLsn, catalog, catalogSince);
   }
 
   static DefinitionChoice neverRead(Catalog catalog) {

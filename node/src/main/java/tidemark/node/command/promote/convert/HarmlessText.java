@@ -2,9 +2,10 @@ package tidemark.node.command.promote.convert;
 
 import java.util.regex.Pattern;
 import tidemark.node.io.definitions.SqlText;
+
 /**
- * Recognizes the statements that bring no user's code along which PostgreSQL could run. They need no
- * sandbox if their tables have no such code either, which {@code run_harmless()} checks.
+ * Recognizes the statements that bring no user's code along which PostgreSQL could run. They need
+ * no sandbox if their tables have no such code either, which {@code run_harmless()} checks.
  *
  * <p>The source prints the name of everything that is not built in with its schema. So an
  * expression without a qualified name has no user's function, operator or type.
@@ -21,10 +22,12 @@ final class HarmlessText {
   private static final String ACTION =
       String.join(
           "|",
-          "ALTER %s SET (?:NOT NULL|DEFAULT |STATISTICS |STORAGE |COMPRESSION |\\()%s".formatted(WORD, BUILT_IN),
+          "ALTER %s SET (?:NOT NULL|DEFAULT |STATISTICS |STORAGE |COMPRESSION |\\()%s"
+              .formatted(WORD, BUILT_IN),
           "ALTER %s ADD GENERATED [A-Z ]+ \\(SEQUENCE NAME %s %s".formatted(WORD, NAME, BUILT_IN),
           "ADD CONSTRAINT %s CHECK %s NOT VALID".formatted(WORD, BUILT_IN),
-          "ADD CONSTRAINT %s FOREIGN KEY [^.;]* REFERENCES %s\\(%s NOT VALID".formatted(WORD, NAME, BUILT_IN),
+          "ADD CONSTRAINT %s FOREIGN KEY [^.;]* REFERENCES %s\\(%s NOT VALID"
+              .formatted(WORD, NAME, BUILT_IN),
           "ADD CONSTRAINT %s (?:PRIMARY KEY|UNIQUE) %s".formatted(WORD, BUILT_IN),
           "(?:DROP|VALIDATE) CONSTRAINT " + WORD,
           "ATTACH PARTITION %s %s".formatted(NAME, BUILT_IN),
@@ -40,8 +43,10 @@ final class HarmlessText {
           "(?:CREATE POLICY|DROP POLICY IF EXISTS) %s ON %s%s".formatted(WORD, NAME, BUILT_IN),
           "SELECT tidemark\\.check_bound\\([^.;]*");
 
-  private static final Pattern CHANGE = Pattern.compile("\\A(?:(?:%s)(?:; |\\z))++\\z".formatted(ONE_CHANGE));
-  private static final Pattern VIEW = Pattern.compile("\\ACREATE VIEW %s %s\\z".formatted(NAME, ONLY_NAMES));
+  private static final Pattern CHANGE =
+      Pattern.compile("\\A(?:(?:%s)(?:; |\\z))++\\z".formatted(ONE_CHANGE));
+  private static final Pattern VIEW =
+      Pattern.compile("\\ACREATE VIEW %s %s\\z".formatted(NAME, ONLY_NAMES));
 
   /** Its body is a string, which is not looked at. */
   private static final Pattern ROUTINE =

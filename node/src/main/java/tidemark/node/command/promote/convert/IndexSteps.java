@@ -1,18 +1,17 @@
 package tidemark.node.command.promote.convert;
 
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.ArrayListMultimap;
-import java.util.Comparator;
-import java.util.function.Predicate;
-import tidemark.node.io.definitions.Definitions.Portability;
+import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.Table;
@@ -21,18 +20,24 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.Definitions.Index;
+import tidemark.node.io.definitions.Definitions.Portability;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.SqlText;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
  * The steps that give tables their indexes. Most already exist and only need renaming. But the
- * replica enforces uniqueness only for the key, so the other unique indexes have to be marked as such, or else built.
+ * replica enforces uniqueness only for the key, so the other unique indexes have to be marked as
+ * such, or else built.
  */
 final class IndexSteps {
   /** An index of the table of current rows, under the name that it has once the table has moved. */
   private record Existing(
-      String name, boolean unique, String method, boolean callsRenamedFunction, boolean mayBeMarked) {}
+      String name,
+      boolean unique,
+      String method,
+      boolean callsRenamedFunction,
+      boolean mayBeMarked) {}
 
   private final PromotedTables promotedTables;
   private final OwnerRights rights;
@@ -73,9 +78,7 @@ final class IndexSteps {
         if (!extraIndexes.containsKey(index.owner())) {
           extraIndexes.put(
               index.owner(),
-              ordered.has(table.get())
-                  ? new ArrayList<>()
-                  : existing.get(index.owner()));
+              ordered.has(table.get()) ? new ArrayList<>() : existing.get(index.owner()));
         }
         match(index, extraIndexes.get(index.owner()));
       }
@@ -83,7 +86,10 @@ final class IndexSteps {
   }
 
   private void match(Index index, List<Existing> candidates) {
-    Optional<Existing> same = candidates.stream().filter(each -> matches(each, index)).min(Comparator.comparing(each -> each.unique() != index.unique()));
+    Optional<Existing> same =
+        candidates.stream()
+            .filter(each -> matches(each, index))
+            .min(Comparator.comparing(each -> each.unique() != index.unique()));
     if (same.isPresent()) {
       candidates.remove(same.get());
       found.put(index, same.get());
@@ -160,7 +166,10 @@ final class IndexSteps {
       create(
           index,
           ConversionPhase.CONVERT,
-          "ALTER INDEX %s RENAME TO %s".formatted(found.get(index).name(), index.name()) + (found.get(index).unique() == index.unique() ? "" : "; " + TableSteps.call("mark_unique", index.qualifiedName())));
+          "ALTER INDEX %s RENAME TO %s".formatted(found.get(index).name(), index.name())
+              + (found.get(index).unique() == index.unique()
+                  ? ""
+                  : "; " + TableSteps.call("mark_unique", index.qualifiedName())));
       complete(index, ConversionPhase.CONVERT);
     } else if (isLate(index.qualifiedName())) {
       build(index, ConversionPhase.UNIQUE_INDEXES);
@@ -187,7 +196,8 @@ final class IndexSteps {
     return !index.exclusion()
         && !existing.callsRenamedFunction()
         && (existing.unique() == index.unique() || (index.unique() && existing.mayBeMarked()))
-        && (existing.method().equals(index.method()) || comparable(existing.method()).equals(comparable(index.method())));
+        && (existing.method().equals(index.method())
+            || comparable(existing.method()).equals(comparable(index.method())));
   }
 
   private static String comparable(String method) {
@@ -232,7 +242,7 @@ final class IndexSteps {
               rights.link(byName.get(index.parent()).owner(), index.owner(), index.attach()))
           .writes(index.owner())
           // The last one has to see the others, to find the whole index valid.
-.writesOnly(root(index).owner())
+          .writesOnly(root(index).owner())
           .needs(Fact.MADE, index.qualifiedName())
           .needs(Fact.MADE, index.parent());
     }
@@ -247,25 +257,34 @@ final class IndexSteps {
   }
 
   /** By table. */
-  private ListMultimap<Integer, Existing> existing(Session session, OwnObjects ownObjects, Predicate<Portability> isProof)
-      throws SQLException {
+  private ListMultimap<Integer, Existing> existing(
+      Session session, OwnObjects ownObjects, Predicate<Portability> isProof) throws SQLException {
     Map<String, Table> byStorage = new HashMap<>();
-    byOwner.keySet().forEach(id -> promotedTables.table(id).ifPresent(table -> byStorage.put(new TableLayout(table).name("current"), table)));
+    byOwner
+        .keySet()
+        .forEach(
+            id ->
+                promotedTables
+                    .table(id)
+                    .ifPresent(
+                        table -> byStorage.put(new TableLayout(table).name("current"), table)));
     ListMultimap<Integer, Existing> existing = ArrayListMultimap.create();
     session.list(
         Sql.load(getClass(), "storage-indexes.sql"),
         row -> {
           Table table = byStorage.get(row.getString(1));
           String definition = row.getString(4); // Null if a replica has just dropped it.
-          return table != null && definition != null && existing.put(
-              table.id(),
-              new Existing(
-                Sql.name(table.schema()) + "." + row.getString(2),
-                row.getBoolean(3),
-                definition.substring(definition.indexOf(" USING ") + " USING ".length()),
-                row.getBoolean(5),
-                isProof.test(Portability.valueOf(row.getString(6)))
-                    && table.columns().stream().noneMatch(Table.Column::isKeptAsText)));
+          return table != null
+              && definition != null
+              && existing.put(
+                  table.id(),
+                  new Existing(
+                      Sql.name(table.schema()) + "." + row.getString(2),
+                      row.getBoolean(3),
+                      definition.substring(definition.indexOf(" USING ") + " USING ".length()),
+                      row.getBoolean(5),
+                      isProof.test(Portability.valueOf(row.getString(6)))
+                          && table.columns().stream().noneMatch(Table.Column::isKeptAsText)));
         },
         (Object) ownObjects.renamedFunctions());
     return existing;

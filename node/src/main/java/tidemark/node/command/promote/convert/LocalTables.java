@@ -1,12 +1,12 @@
 package tidemark.node.command.promote.convert;
 
-import java.util.Set;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
@@ -34,14 +34,22 @@ final class LocalTables {
   LocalTables(Session session, OrderedColumns ordered) throws SQLException {
     this.session = session;
     this.ordered = ordered;
-    String isStorage = "relnamespace = 'tidemark_data'::regnamespace AND relname ^@ 'current_' AND relkind = 'r'";
+    String isStorage =
+        "relnamespace = 'tidemark_data'::regnamespace AND relname ^@ 'current_' AND relkind = 'r'";
     session.list(
         "SELECT relname, attname, format_type(atttypid, atttypmod), attgenerated <> ''"
-            + " FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND " + isStorage,
-        row -> columns.computeIfAbsent(row.getString(1), unused -> new HashMap<>())
-            .put(row.getString(2), new Stored(row.getString(3), row.getBoolean(4))));
-    small = Set.copyOf(session.texts(
-        "SELECT relname FROM pg_class WHERE CASE WHEN %s THEN pg_relation_size(oid) <= ? END".formatted(isStorage), SMALL_BYTES));
+            + " FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND "
+            + isStorage,
+        row ->
+            columns
+                .computeIfAbsent(row.getString(1), unused -> new HashMap<>())
+                .put(row.getString(2), new Stored(row.getString(3), row.getBoolean(4))));
+    small =
+        Set.copyOf(
+            session.texts(
+                "SELECT relname FROM pg_class WHERE CASE WHEN %s THEN pg_relation_size(oid) <= ? END"
+                    .formatted(isStorage),
+                SMALL_BYTES));
   }
 
   /** The SQL that puts it under its own name, once that is free. */

@@ -102,7 +102,9 @@ final class OwnObjects {
     }
     ConversionStep step = steps.add(phase, statement.subject(), own.renaming() + ";\n" + sql);
     if (own.mayRename()) {
-      steps.add(phase, "renaming the replica's own " + own.description(), own.renaming()).writes(statement.creates());
+      steps
+          .add(phase, "renaming the replica's own " + own.description(), own.renaming())
+          .writes(statement.creates());
       renamed.put(own.description(), own.id());
     } else if (own.isRoutine()) {
       steps.awaitFunction(statement.owner());

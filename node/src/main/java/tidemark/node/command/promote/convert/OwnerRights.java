@@ -1,7 +1,7 @@
 package tidemark.node.command.promote.convert;
 
-import java.util.HashMap;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -157,7 +157,10 @@ final class OwnerRights {
         .orElse(sql);
   }
 
-  /** For {@code ALTER ... OWNER TO}, which needs a superuser, or that the new owner is allowed into the schema. */
+  /**
+   * For {@code ALTER ... OWNER TO}, which needs a superuser, or that the new owner is allowed into
+   * the schema.
+   */
   String handOver(int object, String sql) {
     return author(object)
         .filter(author -> author.owns() && !isSuperuser)
@@ -194,12 +197,23 @@ final class OwnerRights {
   private Optional<String> wrap(int object, List<Relation> tables, String sql, String options) {
     String lent = ", tables => " + array(tables.stream().map(Relation::name));
     return authorOf(object, tables)
-        .map(author -> call(!options.equals(AS_CODE) && !tables.isEmpty() && HarmlessText.changesTable(sql) ? "run_harmless" : "run_as", author, nameOf(object), sql, lent + options));
+        .map(
+            author ->
+                call(
+                    !options.equals(AS_CODE) && !tables.isEmpty() && HarmlessText.changesTable(sql)
+                        ? "run_harmless"
+                        : "run_as",
+                    author,
+                    nameOf(object),
+                    sql,
+                    lent + options));
   }
 
-  private static String call(String function, Author author, String object, String sql, String options) {
+  private static String call(
+      String function, Author author, String object, String sql, String options) {
     return "SELECT tidemark.%s(%s, %s, %s%s)"
-        .formatted(function, Sql.literal(author.role()), Sql.literal(object), Sql.literal(sql), options);
+        .formatted(
+            function, Sql.literal(author.role()), Sql.literal(object), Sql.literal(sql), options);
   }
 
   private Optional<Author> authorOf(int object, List<Relation> tables) {

@@ -108,7 +108,10 @@ public final class PromotedTables {
             reading.items().stream()
                 .filter(item -> item instanceof Author || !outdated.contains(item.owner()))
                 .toList());
-    byKind = definitions.items().stream().filter(item -> !leftOut.containsKey(item.owner())).collect(Collectors.groupingBy(Object::getClass));
+    byKind =
+        definitions.items().stream()
+            .filter(item -> !leftOut.containsKey(item.owner()))
+            .collect(Collectors.groupingBy(Object::getClass));
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(

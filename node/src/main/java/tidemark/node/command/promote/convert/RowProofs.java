@@ -19,7 +19,8 @@ record RowProofs(PromotedTables promotedTables, boolean sameLocale, boolean mayM
     return new RowProofs(
         promotedTables,
         promotedTables.all(Definitions.Server.class).stream()
-            .anyMatch(source -> source.locale().equals(locale)), session.queryBoolean("SELECT current_setting('is_superuser')::bool"));
+            .anyMatch(source -> source.locale().equals(locale)),
+        session.queryBoolean("SELECT current_setting('is_superuser')::bool"));
   }
 
   boolean carryOver(Portability portability) {

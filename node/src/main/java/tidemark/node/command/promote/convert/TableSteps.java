@@ -49,13 +49,17 @@ record TableSteps(
     if (!join.isEmpty()) {
       String root = family.get(0).name();
       ConversionStep step =
-          steps.add(
-              ConversionPhase.CONVERT,
-              hasRows(family.get(0)) ? "the inheritance from " + root : "table " + root,
-              join).afterItsStage();
+          steps
+              .add(
+                  ConversionPhase.CONVERT,
+                  hasRows(family.get(0)) ? "the inheritance from " + root : "table " + root,
+                  join)
+              .afterItsStage();
       withRows.forEach(
           relation ->
-              step.writes(relation.owner()).needs(Fact.MADE, relation.owner()).provides(Fact.SETTLED, relation.owner()));
+              step.writes(relation.owner())
+                  .needs(Fact.MADE, relation.owner())
+                  .provides(Fact.SETTLED, relation.owner()));
       for (Relation relation : others) {
         step.creates(relation.owner()).uses(empty(relation));
         listMissingColumns(relation);
@@ -192,7 +196,8 @@ record TableSteps(
 
   /**
    * PostgreSQL scans a table to validate a constraint, unless a valid check implies it. So we add
-   * such a check, {@code _tm_given}, and mark it as valid without a scan if we are allowed to. For a small table, the scan is quicker.
+   * such a check, {@code _tm_given}, and mark it as valid without a scan if we are allowed to. For
+   * a small table, the scan is quicker.
    */
   private String withoutScan(
       Relation relation, String addCheck, String statement, UnaryOperator<String> asOwner) {
@@ -268,7 +273,9 @@ record TableSteps(
   /** A parent keeps such a column's NOT NULL to itself. A partition cannot do without it. */
   private Set<String> nullableBelow(int parent) {
     return outline.withDescendants(parent).stream()
-        .filter(member -> member.owner() != parent && hasRows(member) && outline.table(parent).isPresent())
+        .filter(
+            member ->
+                member.owner() != parent && hasRows(member) && outline.table(parent).isPresent())
         .flatMap(member -> member.columns().stream())
         .filter(column -> !column.notNull())
         .map(Column::name)

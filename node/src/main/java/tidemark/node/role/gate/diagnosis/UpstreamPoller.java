@@ -1,6 +1,5 @@
 package tidemark.node.role.gate.diagnosis;
 
-import tidemark.node.io.promotion.PromotionReadiness;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -33,6 +32,7 @@ import tidemark.node.io.cluster.DemotionRecords;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.QuorumMembers;
 import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.promotion.PromotionReadiness;
 import tidemark.node.io.queue.BookieRegistrations;
 import tidemark.node.io.replica.follow.NotCarried;
 import tidemark.node.io.source.Source;
@@ -123,7 +123,9 @@ public final class UpstreamPoller {
     while (true) {
       Thread.sleep(READINESS_POLL_MILLIS);
       promotionWarnings =
-          PromotionReadiness.warnings(config).stream().map(problem -> problem.message() + " (see \"tidemark check\")").toList();
+          PromotionReadiness.warnings(config).stream()
+              .map(problem -> problem.message() + " (see \"tidemark check\")")
+              .toList();
     }
   }
 

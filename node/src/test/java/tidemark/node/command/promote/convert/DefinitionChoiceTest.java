@@ -1,6 +1,5 @@
 package tidemark.node.command.promote.convert;
 
-import tidemark.node.io.definitions.Definitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.command.promote.convert.DefinitionChoice.Certainty;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.DefinitionReplay;
+import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.KnownDefinitions;
 
 /** Which reading of the definitions a promotion takes, and how far it trusts it. */
@@ -67,7 +67,8 @@ class DefinitionChoiceTest {
   }
 
   private static DefinitionChoice choose(KnownDefinitions known) {
-    return DefinitionChoice.of(known, Definitions.parse(known.body()), new Lsn(15), CATALOG, new Lsn(5));
+    return DefinitionChoice.of(
+        known, Definitions.parse(known.body()), new Lsn(15), CATALOG, new Lsn(5));
   }
 
   private static DefinitionChoice choose(
