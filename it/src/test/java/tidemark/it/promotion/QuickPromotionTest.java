@@ -17,7 +17,7 @@ class QuickPromotionTest {
       """
       CREATE ROLE app; CREATE ROLE mallory; CREATE CAST (point AS int) WITH INOUT; CREATE SEQUENCE tickets;
       CREATE TABLE big (id int PRIMARY KEY, code int NOT NULL UNIQUE, tag text UNIQUE NULLS NOT DISTINCT);
-      CREATE UNIQUE INDEX folded ON big (lower(tag));
+      CREATE UNIQUE INDEX folded ON big (lower(tag)); COMMENT ON TABLE big IS 'large';
       INSERT INTO big SELECT i, i, nullif('t' || i, 't1') FROM generate_series(1, 20000) i;
       CREATE TABLE days (day int PRIMARY KEY, v int NOT NULL) PARTITION BY RANGE (day);
       CREATE TABLE early PARTITION OF days FOR VALUES FROM (1) TO (30000);
@@ -80,6 +80,12 @@ class QuickPromotionTest {
           replica.execute(
               "INSERT INTO big VALUES (0, 1, 'new') ON CONFLICT (code) DO NOTHING",
               "DROP FUNCTION trap CASCADE");
+          String transactions =
+              """
+              SELECT xmin::text FROM pg_description WHERE objoid = 'big'::regclass
+              UNION SELECT xmin::text FROM tidemark.promotion_step WHERE subject = 'the comment on public.big'
+              """;
+          assertThat(replica.rows(transactions)).as("a step commits with its record").hasSize(1);
           Promotions.assertSameSchema(replica, replication.source());
         });
   }

@@ -18,11 +18,14 @@ final class SessionMonitor {
   private static final long POLL_MILLIS = 100;
   private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A step that can be put off gets this long, and a second more for each MB of its tables. */
+  /**
+   * A step that can be put off gets this long, and a second more for each MB of its tables, or 50
+   * of them.
+   */
   private static final long LEAST_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final String MEGABYTES =
-      "SELECT coalesce(sum(relpages), 0) / 128 FROM pg_class WHERE oid IN (SELECT relation FROM pg_locks WHERE pid = ?)";
+      "SELECT coalesce(sum(relpages), 0) / 128 + count(*) / 50 FROM pg_class WHERE oid IN (SELECT relation FROM pg_locks WHERE pid = ?)";
 
   /** What a session is doing, and what the monitor has seen of that. */
   private static final class Watched {

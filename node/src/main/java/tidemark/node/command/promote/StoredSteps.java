@@ -99,10 +99,14 @@ record StoredSteps(Session session) {
    * lock request, so a timeout lets them pass from time to time.
    */
   static List<String> beginning(boolean urgent) {
-    return List.of("BEGIN", "SET LOCAL lock_timeout = '%s'".formatted(urgent ? "0" : "500ms"));
+    return List.of(
+        "START TRANSACTION", "SET LOCAL lock_timeout = '%s'".formatted(urgent ? "0" : "500ms"));
   }
 
-  /** Begins a transaction, and returns the {@link #scripts}. */
+  /**
+   * Begins a transaction, and returns the {@link #scripts}. A session would commit a guard that
+   * says {@code BEGIN}.
+   */
   List<Script> begin(boolean urgent, int... numbers) throws SQLException {
     return new StoredSteps(session.guardedBy(beginning(urgent).toArray(String[]::new)))
         .scripts(numbers);

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.Table;
@@ -30,6 +31,10 @@ record TableSteps(
    * Stands for the tables with rows, all together. Tidemark's own objects stay until they are made.
    */
   static final String ALL_ROWS = "rows";
+
+  private static final Pattern RANGE_OF_A_COLUMN =
+      Pattern.compile(
+          "^RANGE \\(([\\w\"]+)\\) FOR VALUES FROM \\(('_+'|\\d+)\\) TO \\(('_+'|\\d+)\\)$");
 
   private static final String CLOSE =
       "CREATE TRIGGER _tm_closed BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.refuse_write()";
@@ -185,13 +190,34 @@ record TableSteps(
     if (parent.isPartitioned()) {
       String attach = child.join(parent);
       if (proofs.boundsHold(child)) {
-        String addCheck = call("check_bound", parent.name(), child.name(), child.bound());
+        String addCheck = checkOfBound(parent, child);
         return withoutScan(child, addCheck, attach, asOwner);
       }
       steps.scans(child.owner());
       return asOwner.apply(attach);
     }
     return asOwner.apply(child.join(parent));
+  }
+
+  /**
+   * Asking PostgreSQL takes time for each sibling, so the usual kind of bound is spelt out here.
+   */
+  private String checkOfBound(Relation parent, Relation child) {
+    return SqlText.find(RANGE_OF_A_COLUMN, parent.partitionKey() + " " + child.bound())
+        .filter(unused -> outline.parents(parent).isEmpty())
+        .filter(range -> hasBuiltInType(parent, SqlText.unquoted(range.get(0))))
+        .map(
+            range ->
+                "ALTER TABLE %s ADD CONSTRAINT _tm_given CHECK (%2$s IS NOT NULL AND %2$s >= %3$s AND %2$s < %4$s) NO INHERIT NOT VALID"
+                    .formatted(child.name(), range.get(0), range.get(1), range.get(2)))
+        .findAny()
+        .orElseGet(() -> call("check_bound", parent.name(), child.name(), child.bound()));
+  }
+
+  private static boolean hasBuiltInType(Relation table, String column) {
+    return table.columns().stream()
+        .anyMatch(
+            each -> each.unquoted().equals(column) && each.type().matches("(pg_catalog\\.)?[^.]*"));
   }
 
   /**

@@ -34,8 +34,12 @@ class HarmlessTextTest {
   void aViewOrRoutineMayHaveNoConstantOfAUsersType() {
     String view = "CREATE VIEW public.v AS  SELECT t.id,\n    %s AS x\n   FROM public.t";
     String function =
-        "CREATE OR REPLACE FUNCTION public.f(a public.d[] DEFAULT %s)\n RETURNS integer\n LANGUAGE sql\n"
-            + "AS $function$SELECT public.g('{1}'::public.d[]);$function$\n";
+        """
+        CREATE OR REPLACE FUNCTION public.f(a public.d[] DEFAULT %s)
+         RETURNS integer
+         LANGUAGE sql
+        AS $function$SELECT public.g('{1}'::public.d[]);$function$
+        """;
 
     assertThat(view.formatted("'a'::text")).matches(HarmlessText::createsView);
     assertThat(function.formatted("NULL")).matches(HarmlessText::createsRoutine);
