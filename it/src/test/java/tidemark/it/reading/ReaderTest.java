@@ -139,7 +139,7 @@ class ReaderTest {
           () -> {
             source.execute("UPDATE wide SET v = v + 1");
             replication.catchUp();
-            assertThat(replica.value(options)).doesNotContain("fillfactor=85");
+            assertThat(replica.value(options)).containsPattern("fillfactor=(10|25|50)");
             assertThat(Integer.parseInt(replica.value(undo))).isGreaterThan(70);
           });
       assertThat(value(reader, "SELECT sum(v) FROM wide")).isEqualTo("0");
@@ -147,7 +147,7 @@ class ReaderTest {
       reader.execute("COMMIT");
       eventually(
           () -> {
-            assertThat(replica.value(options)).contains("fillfactor=85");
+            assertThat(replica.value(options)).containsPattern("fillfactor=(85|90)");
             assertThat(replica.value(undo)).isEqualTo("0");
           });
       replication.assertSameAfter("UPDATE wide SET v = -1 WHERE k < 10");

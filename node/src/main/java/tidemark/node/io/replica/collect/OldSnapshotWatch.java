@@ -1,6 +1,7 @@
 package tidemark.node.io.replica.collect;
 
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.node.base.postgres.Session;
@@ -16,6 +17,12 @@ import tidemark.node.base.postgres.Session;
 final class OldSnapshotWatch {
   /** As in table.sql. */
   private static final int USUAL_FILLFACTOR = 85;
+
+  /**
+   * PostgreSQL prunes a page whose free space is below the fillfactor's, or below a tenth. So one
+   * that was filled as usual is pruned after each update, but with this only after several.
+   */
+  private static final int SELDOM_PRUNING_FILLFACTOR = 90;
 
   private static final int PASSES_UNTIL_LONG = 3;
   private static final long MIN_UPDATES = 10_000;
@@ -35,6 +42,10 @@ final class OldSnapshotWatch {
 
   private Optional<String> horizon = Optional.empty();
   private Map<String, TableStatistics> atStart = Map.of();
+
+  /** Each table's statistics in the first pass that saw it, or the last before any update. */
+  private final Map<String, TableStatistics> firstSeen = new HashMap<>();
+
   private int passes;
 
   /** Call once in each pass of the {@link OldVersionCollector}. */
@@ -43,6 +54,9 @@ final class OldSnapshotWatch {
     horizon = session.first(OLDEST_SNAPSHOT, row -> row.getString(1));
     passes = horizon.isPresent() && horizon.equals(before) ? passes + 1 : 0;
     atStart = passes == 0 ? statistics : atStart;
+    firstSeen.keySet().retainAll(statistics.keySet());
+    statistics.forEach(
+        (name, now) -> firstSeen.merge(name, now, (then, unused) -> then.oid() == now.oid() && now.updates() > 0 ? then : now));
   }
 
   /**
@@ -59,11 +73,15 @@ final class OldSnapshotWatch {
    */
   int fillfactor(String table, TableStatistics now) {
     TableStatistics then = atStart.getOrDefault(table, now);
-    long updates = now.updates() - then.updates();
-    long inserts = now.inserts() - then.inserts();
-    if (passes < PASSES_UNTIL_LONG || updates < MIN_UPDATES + UPDATES_FOR_EACH_INSERT * inserts) {
-      return USUAL_FILLFACTOR;
+    if (passes < PASSES_UNTIL_LONG || !isMostlyUpdated(then, now)) {
+      return isMostlyUpdated(firstSeen.get(table), now) ? SELDOM_PRUNING_FILLFACTOR : USUAL_FILLFACTOR;
     }
+    long updates = now.updates() - then.updates();
     return updates < now.rows() ? 50 : updates < 3 * now.rows() ? 25 : 10;
+  }
+
+  private static boolean isMostlyUpdated(TableStatistics then, TableStatistics now) {
+    return now.updates() - then.updates()
+        >= MIN_UPDATES + UPDATES_FOR_EACH_INSERT * (now.inserts() - then.inserts());
   }
 }

@@ -56,6 +56,9 @@ public final class OldVersionCollector {
 
   private static final int PASSES_HELD_BACK = 30;
 
+  /** About 30 ms of work. */
+  private static final int PAGES_PER_DELETE = 512;
+
   private static final String FIRST_ROW = "(0,0)";
   private static final String ANY_VERSION = "true";
   private static final String UNDEFINED_COLUMN = "42703";
@@ -329,7 +332,7 @@ public final class OldVersionCollector {
         snapshotWatch.isUnchanged()
             ? "%s WHERE ctid >= '%s'".formatted(table, from)
             : table + " WHERE true";
-    tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits() + " AND " + removable);
+    delete(table, from, "_tm_to <= " + bound.bits() + " AND " + removable);
     if (snapshotWatch.isUnchanged()) {
       unvacuumed.add(name);
     } else {
@@ -347,6 +350,26 @@ public final class OldVersionCollector {
     // The remaining rows are above the bound. With -1, the table is skipped until something
     // changes.
     emptyAt.put(name, left.isEmpty() ? now.inserts() : -1);
+  }
+
+  /**
+   * Deletes in short transactions. While one is open no page of any table can be pruned, so the
+   * workers' updates would soon find no room on theirs, and need new index entries.
+   *
+   * @param from the first {@code ctid} to look at
+   */
+  private void delete(String table, String from, String condition) throws SQLException {
+    try {
+      long pages = session.number("SELECT pg_relation_size(?) / current_setting('block_size')::int", table);
+      long first = Long.parseLong(from.substring(1, from.indexOf(',')));
+      for (long page = first; page < pages; page += PAGES_PER_DELETE) {
+        session.execute(
+            "DELETE FROM %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND %s"
+                .formatted(table, page, page + PAGES_PER_DELETE, condition));
+      }
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
   }
 
   /** Call after anything that updates the planner's row count of an undo table. See install.sql. */
