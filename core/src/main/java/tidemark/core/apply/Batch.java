@@ -2,7 +2,6 @@ package tidemark.core.apply;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +36,9 @@ public final class Batch {
    * An update or delete costs more than an insert: the row must be found and its old version kept.
    */
   private static final int REPLACE_EFFORT = 3;
+
+  /** Parsing and storing so much of a wide row costs as much as inserting a narrow one. */
+  private static final int BYTES_PER_EFFORT = 256;
 
   private record Deferral(int channel, long stream) {}
 
@@ -210,6 +212,7 @@ public final class Batch {
     newestCommit = newestCommit.max(commit);
     locks.add(table, change);
     effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;
+    effort += change.row().sizeBytes() / BYTES_PER_EFFORT;
     if (change.kind() == Change.Kind.HAND_OVER) {
       add(new StagedChanges.HandOver(table, change.row(), change.handover(), timed));
       return 0;
@@ -289,10 +292,7 @@ public final class Batch {
   public boolean sharesRowsWith(Batch other) {
     return tables.keySet().stream()
         .filter(other.tables::containsKey)
-        .anyMatch(
-            id ->
-                !Collections.disjoint(
-                    tables.get(id).rows().keys(), other.tables.get(id).rows().keys()));
+        .anyMatch(id -> tables.get(id).rows().keys().anyMatch(other.tables.get(id).rows()::has));
   }
 
   public List<StagedChanges.Step> steps() {

@@ -1,8 +1,7 @@
 package tidemark.core.apply;
 
-import java.util.Comparator;
-import java.util.List;
-import tidemark.core.apply.TableWrites.Version;
+import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
@@ -15,25 +14,32 @@ final class KeyOrder {
   /** Fewer rows than this seldom share a page. */
   private static final int WORTHWHILE_ROWS = 64;
 
-  private record Ranked(long rank, Version version) {}
-
   private KeyOrder() {}
 
-  static List<Version> sorted(Table table, List<Version> versions) {
-    if (versions.size() < WORTHWHILE_ROWS) {
-      return versions;
+  /** The numbers of some of the versions, in that order. */
+  static int[] sorted(Table table, PackedVersions versions, int[] numbers) {
+    if (numbers.length < WORTHWHILE_ROWS) {
+      return numbers;
     }
     int column = table.identity(0);
     int type = table.columns().get(column).typeOid();
     boolean isInteger = type == TypeOid.INT2 || type == TypeOid.INT4 || type == TypeOid.INT8;
-    return versions.stream()
-        .map(
-            each ->
-                new Ranked(
-                    isInteger ? integer(each.row(), column) : firstBytes(each.row(), column), each))
-        .sorted(Comparator.comparingLong(Ranked::rank))
-        .map(Ranked::version)
-        .toList();
+    long[] ranks = new long[numbers.length];
+    LongSummaryStatistics range = new LongSummaryStatistics();
+    for (int i = 0; i < ranks.length; i++) {
+      Tuple row = versions.row(numbers[i]);
+      ranks[i] = isInteger ? integer(row, column) : firstBytes(row, column);
+      range.accept(ranks[i]);
+    }
+    // Each becomes its distance from the lowest in the high bits, and its version's number below.
+    int shift = Long.numberOfLeadingZeros(range.getMax() - range.getMin());
+    long numberBits = 2L * Integer.highestOneBit(versions.size()) - 1;
+    for (int i = 0; i < ranks.length; i++) {
+      long distance = ((ranks[i] - range.getMin()) << shift) >>> 1;
+      ranks[i] = (distance & ~numberBits) | numbers[i];
+    }
+    Arrays.sort(ranks);
+    return Arrays.stream(ranks).mapToInt(rank -> (int) (rank & numberBits)).toArray();
   }
 
   private static long integer(Tuple row, int column) {

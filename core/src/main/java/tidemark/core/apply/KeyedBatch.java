@@ -1,10 +1,11 @@
 package tidemark.core.apply;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
@@ -14,33 +15,22 @@ import tidemark.core.schema.Table;
 
 /** The batch of a table with a key, where at most one row has a given key at a time. */
 final class KeyedBatch implements TableBatch {
-  /** What the batch has done to one key so far. */
-  private static final class History {
-    /** Whether the replica had a row with this key before the batch. */
-    final boolean stored;
-
-    /** The commits of the first change and of the last. */
-    final Lsn first;
-
-    Lsn last;
-
-    /** Whether there is a row now, and its values. */
-    boolean exists;
-
-    Tuple row;
-
-    History(Change change, Lsn commit) {
-      stored = change.kind() != Change.Kind.INSERT;
-      first = commit;
-      exists = change.kind() != Change.Kind.DELETE;
-      row = change.row();
-      last = commit;
-    }
-  }
-
   private final Table table;
-  private final Map<RowKey, History> histories = new LinkedHashMap<>();
-  private final List<TableWrites.Version> passing = new ArrayList<>();
+
+  /**
+   * For each key, the last change's row and commit. Its {@code to} is the commit of the first
+   * change, which ends the {@link #stored} row, or {@link Lsn#MAX} if there is none.
+   */
+  private final PackedVersions latest = new PackedVersions();
+
+  /** Those of {@link #latest} for which the replica had a row before the batch. */
+  private final BitSet stored = new BitSet();
+
+  /** Those whose last change is a delete. */
+  private final BitSet gone = new BitSet();
+
+  private final KeyNumbers numbers = new KeyNumbers(this::key);
+  private final PackedVersions passing = new PackedVersions();
 
   KeyedBatch(Table table) {
     this.table = table;
@@ -49,56 +39,73 @@ final class KeyedBatch implements TableBatch {
   @Override
   public int add(Change change, Lsn commit) {
     RowKey key = new RowKey(table, change.row());
-    History history = histories.putIfAbsent(key, new History(change, commit));
-    if (history == null) {
+    boolean inserts = change.kind() == Change.Kind.INSERT;
+    int number = numbers.findOrAdd(key);
+    if (number == latest.size()) {
+      latest.add(change.row(), commit, inserts ? Lsn.MAX : commit);
+      stored.set(number, !inserts);
+      gone.set(number, change.kind() == Change.Kind.DELETE);
       return 0;
     }
-    if (history.exists == (change.kind() == Change.Kind.INSERT)) {
+    boolean exists = !gone.get(number);
+    if (exists == inserts) {
       throw new ProblemException(
           "the changes to table %s contradict each other".formatted(table.qualifiedName()),
           "At %s there is a second %s for key %s."
-              .formatted(commit, history.exists ? "insert" : "change after the delete", key),
+              .formatted(commit, exists ? "insert" : "change after the delete", key),
           "This is a bug in Tidemark or damage to the source's index. Nothing was skipped.");
     }
+    Tuple before = latest.row(number);
     // A version that its own transaction replaced was never visible to anyone.
-    if (history.exists && !history.last.equals(commit)) {
-      passing.add(new TableWrites.Version(history.row, history.last, commit));
-    } else if (history.stored && !history.last.equals(commit)) {
+    boolean wasCommitted = !latest.from(number).equals(commit);
+    if (exists && wasCommitted) {
+      passing.add(before, latest.from(number), commit);
+    } else if (stored.get(number) && wasCommitted) {
       // An earlier transaction of this batch deleted the row, and this one inserts it again. The
-      // two
-      // become one update. A promotion may have to take back the insert alone, and finds the key by
-      // this version in undo, which is current at no LSN.
-      passing.add(new TableWrites.Version(change.row(), commit, commit));
+      // two become one update. A promotion may have to take back the insert alone, and finds the
+      // key by this version in undo, which is current at no LSN.
+      passing.add(change.row(), commit, commit);
     }
-    history.exists = change.kind() != Change.Kind.DELETE;
-    history.row = change.row().filledFrom(history.row);
-    history.last = commit;
-    return history.row.sizeBytes() - change.row().sizeBytes();
+    Tuple row = change.row().filledFrom(before);
+    latest.set(number, row, commit, latest.to(number));
+    gone.set(number, change.kind() == Change.Kind.DELETE);
+    return row.sizeBytes() - change.row().sizeBytes();
   }
 
   @Override
-  public Set<RowKey> keys() {
-    return histories.keySet();
+  public Stream<RowKey> keys() {
+    return IntStream.range(0, latest.size()).mapToObj(this::key);
+  }
+
+  @Override
+  public boolean has(RowKey key) {
+    return numbers.has(key);
   }
 
   @Override
   public TableWrites writes() {
-    List<TableWrites.Version> deleted = new ArrayList<>();
-    List<TableWrites.Version> updated = new ArrayList<>();
-    List<TableWrites.Version> inserted = new ArrayList<>();
-    for (History history : histories.values()) {
-      if (history.stored) {
-        (history.exists ? updated : deleted)
-            .add(new TableWrites.Version(history.row, history.last, history.first));
-      } else if (history.exists) {
-        inserted.add(new TableWrites.Version(history.row, history.last, Lsn.MAX));
-      }
-    }
     return new TableWrites(
         table,
-        KeyOrder.sorted(table, passing),
-        KeyOrder.sorted(table, deleted),
-        KeyOrder.sorted(table, updated),
-        KeyOrder.sorted(table, inserted));
+        sorted(passing, number -> true),
+        sorted(latest, number -> stored.get(number) && gone.get(number)),
+        sorted(latest, number -> stored.get(number) && !gone.get(number)),
+        sorted(latest, number -> !stored.get(number) && !gone.get(number)));
+  }
+
+  private List<TableWrites.Version> sorted(PackedVersions versions, IntPredicate wanted) {
+    int[] chosen = new int[versions.size()];
+    int count = 0;
+    for (int number = 0; number < chosen.length; number++) {
+      if (wanted.test(number)) {
+        chosen[count++] = number;
+      }
+    }
+    return count == 0
+        ? List.of()
+        : versions.select(KeyOrder.sorted(table, versions, Arrays.copyOf(chosen, count)));
+  }
+
+  private RowKey key(int number) {
+    return new RowKey(table, latest.row(number));
   }
 }

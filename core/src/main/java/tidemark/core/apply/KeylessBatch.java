@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 import tidemark.core.Invariant;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
@@ -52,8 +52,13 @@ final class KeylessBatch implements TableBatch {
   }
 
   @Override
-  public Set<RowKey> keys() {
-    return inserted.keySet();
+  public Stream<RowKey> keys() {
+    return inserted.keySet().stream();
+  }
+
+  @Override
+  public boolean has(RowKey key) {
+    return inserted.containsKey(key);
   }
 
   @Override

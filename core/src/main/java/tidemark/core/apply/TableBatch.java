@@ -1,6 +1,6 @@
 package tidemark.core.apply;
 
-import java.util.Set;
+import java.util.stream.Stream;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.RowKey;
@@ -18,5 +18,8 @@ sealed interface TableBatch permits KeyedBatch, KeylessBatch {
   TableWrites writes();
 
   /** Every row that its writes read or change. */
-  Set<RowKey> keys();
+  Stream<RowKey> keys();
+
+  /** Whether that is among its {@link #keys}. */
+  boolean has(RowKey key);
 }

@@ -62,6 +62,13 @@ public final class Tuple {
     return new Tuple(in.array(), starts);
   }
 
+  /** The row whose {@link #array} and {@link #offset} these are. */
+  public static Tuple at(byte[] array, int offset) {
+    ByteReader in = new ByteReader("a row", array);
+    in.skip(offset);
+    return read(in);
+  }
+
   public static Tuple of(List<Optional<String>> values) {
     ByteWriter out = new ByteWriter(64).int16(values.size());
     for (Optional<String> value : values) {
@@ -171,6 +178,11 @@ public final class Tuple {
   /** The bytes that {@link #from(int)} and {@link #to(int)} point into. Not to be changed. */
   public byte[] array() {
     return bytes;
+  }
+
+  /** Where in its {@link #array} the row begins. */
+  public int offset() {
+    return starts[0] - Short.BYTES;
   }
 
   public int from(int column) {

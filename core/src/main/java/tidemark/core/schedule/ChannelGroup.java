@@ -16,15 +16,16 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
   private static final long MAX_TURN_EFFORT = 2000;
 
   /** A further turn repeats the statement of each table, which costs a few rows. */
-  private static final long MIN_EFFORT_PER_TABLE = 24;
+  private static final long MIN_EFFORT_PER_TABLE = 10;
 
   /**
-   * A larger batch has more rows in each statement. But each pause of the garbage collector copies
-   * all batches that are being written, and meanwhile no connection gets work.
+   * Each connection that a group uses comes to hold plans for all its tables. With more tables than
+   * this, that takes so much memory that it divides only a backlog.
    */
-  private static final long MIN_BATCH_BYTES = 160 << 10;
+  private static final int MANY_TABLES = 100;
 
-  private static final long BATCH_BYTES_PER_TABLE = 8 << 10;
+  private static final long MIN_EFFORT_PER_TABLE_OF_MANY = 32;
+
   private static final int MAX_TURN_CHANNELS = 256;
 
   /** Roughly what it takes a connection to write a table for the first time. */
@@ -41,23 +42,21 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
   /** Other groups' connections, in the order in which it borrows them. */
   final List<Integer> borrowable = new ArrayList<>();
 
+  /** About how many tables it carries. */
+  int tables;
+
   /** A moving average. */
   private double tablesPerTurn;
 
-  void wrote(int tables) {
-    if (tables > 0) {
-      tablesPerTurn += (tables - tablesPerTurn) / (tables > tablesPerTurn ? 2 : 16);
+  void wrote(int written) {
+    if (written > 0) {
+      tablesPerTurn += (written - tablesPerTurn) / (written > tablesPerTurn ? 2 : 16);
     }
   }
 
   /** How long a little work had better wait for a running turn than go to another connection. */
   long patienceNanos() {
     return (long) (tablesPerTurn * PLANNING_NANOS);
-  }
-
-  /** How much a channel had best add to a batch in a backlog. */
-  long batchBytes() {
-    return Math.max(MIN_BATCH_BYTES, (long) (BATCH_BYTES_PER_TABLE * tablesPerTurn));
   }
 
   boolean isFarBehind() {
@@ -102,7 +101,8 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
   }
 
   private long turnEffort() {
-    long least = Math.max(MIN_TURN_EFFORT, (long) (MIN_EFFORT_PER_TABLE * tablesPerTurn));
+    long perTable = tables > MANY_TABLES ? MIN_EFFORT_PER_TABLE_OF_MANY : MIN_EFFORT_PER_TABLE;
+    long least = Math.max(MIN_TURN_EFFORT, (long) (perTable * tablesPerTurn));
     // A third of the connections is used only when the turns have reached their full size.
     long share = waitingEffort() / Math.max(1, connections.size() * 2 / 3);
     return Math.max(least, Math.min(MAX_TURN_EFFORT, share));

@@ -58,6 +58,7 @@ public class ScheduledChannel<H> {
   private volatile ResolvedLsn resolved = ResolvedLsn.NONE;
   private volatile long finishedBytes;
   private volatile double effortPerByte = 1.0 / 64;
+  private volatile long lastEffort;
 
   /** Present while the channel is claimed on the replica, as is {@link #stored}. */
   private Optional<Worker> worker = Optional.empty();
@@ -95,6 +96,7 @@ public class ScheduledChannel<H> {
   /** During a tentative turn, where its frames begin. All before them are committed. */
   Optional<QueueOffset> tentativeFrom = Optional.empty();
 
+  final BacklogBatch backlogBatch = new BacklogBatch();
   long lastTurn;
   Urgency urgency = new Urgency(0, Lsn.ZERO, 0, 0);
   long heldBytes;
@@ -150,6 +152,7 @@ public class ScheduledChannel<H> {
   /** Its worker has just added this much effort to the batch. */
   public final void filled(Batch batch, ChannelProgress further, long effort) {
     crowdedOut = batch.isFull() && further.equals(progress()) ? crowdedOut + 1 : 0;
+    lastEffort = effort;
     long bytes = further.cursor().frame().bytes() - progress().cursor().frame().bytes();
     if (bytes > 0) {
       double latest =
@@ -364,7 +367,26 @@ public class ScheduledChannel<H> {
 
   /** An estimate of the work that has not been committed. It may be asked during a turn. */
   final long waitingEffort() {
-    return (long) (effortPerByte * Math.max(waitingBytes(), tentativeEndBytes - finishedBytes));
+    double all = effortPerByte * Math.max(waitingBytes(), tentativeEndBytes - finishedBytes);
+    // A single commit may be much work, however short the skew.
+    return (long) Math.min(all, Math.max((double) lastEffort, shareInStep() * all));
+  }
+
+  /**
+   * How much of its durable frames in-step mode allows now, if their commits are evenly spread.
+   * However long the backlog, channels that may each go only a little way should share a turn.
+   */
+  private double shareInStep() {
+    ApplyLimit given = limitAndEnd.applyLimit();
+    TimedLsn from = resolved.timedLsn();
+    TimedLsn end = given.tail().watermark();
+    return Math.min(
+        share(from.lsn().bits(), given.limit().lsn().bits(), end.lsn().bits()),
+        share(from.micros(), given.limit().micros(), end.micros()));
+  }
+
+  private static double share(long from, long limit, long end) {
+    return limit >= end ? 1 : limit <= from ? 0 : (double) (limit - from) / (end - from);
   }
 
   /**

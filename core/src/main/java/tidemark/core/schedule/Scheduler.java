@@ -41,6 +41,10 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
   private final IntUnaryOperator plannedGroup;
   private final int connections;
   private final long reportIntervalNanos;
+
+  /** The most that memory allows for a channel's {@link BacklogBatch}. */
+  private final long backlogShareBytes;
+
   private final List<ChannelGroup<C>> groups = new ArrayList<>();
 
   /** By connection. */
@@ -61,16 +65,24 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
   /** Since when an advance of the lowest resolved LSN has gone unreported to the gate. */
   private OptionalLong unreportedSinceNanos = OptionalLong.empty();
 
-  /** {@code plannedGroup} is {@link tidemark.core.routing.RoutingPlan#groupOf}. */
+  /**
+   * {@code plannedGroup} is {@link tidemark.core.routing.RoutingPlan#groupOf}. One {@link
+   * BacklogBatch} of each channel may have {@code backlogBytes} of frames together.
+   */
   public Scheduler(
       List<C> channels,
       IntUnaryOperator plannedGroup,
       int connections,
+      long backlogBytes,
       Duration reportInterval,
       long nowNanos) {
     this.channels = channels;
     this.plannedGroup = plannedGroup;
     this.connections = connections;
+    backlogShareBytes =
+        Math.max(
+            Math.min(BacklogBatch.LEAST_BYTES, batchBytes(channels.size())),
+            backlogBytes / channels.size());
     reportIntervalNanos = reportInterval.toNanos();
     for (C channel : channels) {
       places.put(channel, places.size());
@@ -79,7 +91,7 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
     setTables(0);
   }
 
-  /** How much each of so many channels may add to a batch. */
+  /** How much each of so many channels may add to a batch that is no {@link BacklogBatch}. */
   public static long batchBytes(int channels) {
     return Math.max(
         SMALLEST_BATCH_BYTES, Math.min(LARGEST_BATCH_BYTES, READ_AHEAD_BYTES / channels));
@@ -91,9 +103,13 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
         channels.stream().map(channel -> plannedGroup.applyAsInt(channel.id)).distinct().toList();
     int wanted = Math.min(tables / MIN_TABLES_PER_GROUP, connections / MIN_CONNECTIONS_PER_GROUP);
     int count = Math.max(1, Math.min(planned.size(), wanted));
-    if (count == groups.size()) {
-      return;
+    if (count != groups.size()) {
+      regroup(planned, count);
     }
+    groups.forEach(group -> group.tables = tables / count);
+  }
+
+  private void regroup(List<Integer> planned, int count) {
     groups.clear();
     while (groups.size() < count) {
       groups.add(new ChannelGroup<>());
@@ -163,6 +179,8 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
    */
   public void boundFrames(Turn<C> turn, long nowNanos) {
     for (C channel : turn.channels()) {
+      channel.backlogBatch.turnEnded(
+          nowNanos - running.get(turn.connection()).sinceNanos(), channel.waitingBytes());
       heldBytes -= channel.heldBytes;
       channel.keepFramesWithin(
           Math.max(batchBytes(channels.size()), READ_AHEAD_BYTES - heldBytes), nowNanos);
@@ -312,11 +330,12 @@ public final class Scheduler<C extends ScheduledChannel<?>> {
 
   private long bytesOf(Candidate<C> candidate) {
     C first = candidate.channels().get(0);
-    long most = batchBytes(channels.size());
     if (first.hasStagedWork()) {
       return FrameItem.Chunk.FULL_BYTES;
     }
-    return first.needsOwnTurn() ? most : Math.min(most, candidate.group().batchBytes());
+    return first.needsOwnTurn()
+        ? batchBytes(channels.size())
+        : Math.min(backlogShareBytes, first.backlogBatch.bytes());
   }
 
   private boolean isReady(C channel, long nowNanos) {

@@ -74,6 +74,16 @@ class SchedulerTest {
   }
 
   @Test
+  void aBacklogOfWhichInStepModeAllowsLittleIsOneTurnForEachGroup() {
+    start(12, MANY_TABLES, id -> 100_000);
+    List<QueueEnd> ends = channels.stream().map(channel -> channel.limitAndEnd().end()).toList();
+
+    setApplyLimit(GATE, new TimedLsn(new Lsn(5), 0), ends);
+
+    assertThat(dispatch()).hasSize(4).allMatch(turn -> ids(turn).size() == GROUP_SIZE);
+  }
+
+  @Test
   void theChannelThatIsFurthestBehindGoesFirst() {
     start(1, 3, id -> MUCH);
     channels.forEach(channel -> claim(channel, channel.id == 7 ? 10 : 20, 0));
@@ -217,12 +227,17 @@ class SchedulerTest {
   }
 
   private void setApplyLimit(TimedLsn gate, List<QueueEnd> ends) {
+    setApplyLimit(gate, TimedLsn.MAX, ends);
+  }
+
+  private void setApplyLimit(TimedLsn gate, TimedLsn inStep, List<QueueEnd> ends) {
     scheduler.setApplyLimit(
-        new AssignmentLimit(new Assignment("", 1, List.of(), 1), gate, TimedLsn.MAX, ends));
+        new AssignmentLimit(new Assignment("", 1, List.of(), 1), gate, inStep, ends));
   }
 
   private void start(int connections, int tables, IntToLongFunction waitingBytes) {
-    scheduler = new Scheduler<>(channels, id -> id / GROUP_SIZE, connections, Duration.ZERO, now);
+    scheduler =
+        new Scheduler<>(channels, id -> id / GROUP_SIZE, connections, 1, Duration.ZERO, now);
     scheduler.setTables(tables);
     channels.forEach(channel -> claim(channel, 0, 0));
     setWaitingBytes(waitingBytes);

@@ -237,7 +237,7 @@ final class ApplyAssignment extends Node {
     epoch = latest.assignment().epoch();
     channels = latest.assignment().channels().stream().map(Channel::new).toList();
     scheduler =
-        new Scheduler<>(channels, id -> id / 2, world.oneOf(1, 3, 6, 9), Duration.ZERO, nanos());
+        new Scheduler<>(channels, id -> id / 2, world.oneOf(1, 3, 6, 9), 1, Duration.ZERO, nanos());
     scheduler.setTables(world.oneOf(Scenario.TABLES, 1000));
     return true;
   }

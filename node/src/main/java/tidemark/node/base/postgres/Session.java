@@ -15,7 +15,6 @@ import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
-import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
@@ -136,14 +135,6 @@ public record Session(Connection connection, int backendPid, List<String> guards
 
   public CopyManager copy() throws SQLException {
     return connection.unwrap(PGConnection.class).getCopyAPI();
-  }
-
-  /** Runs a {@code COPY ... FROM STDIN} whose rows are the first {@code length} bytes. */
-  public void copyIn(String statement, byte[] rows, int length) throws SQLException {
-    CopyIn copy = copy().copyIn(statement);
-    copy.writeToCopy(rows, 0, length);
-    copy.endCopy();
-    connection.clearWarnings(); // The driver would keep those of RAISE INFO for ever.
   }
 
   /** Runs a {@code COPY ... TO STDOUT}. A row that is too large for the heap ends the session. */

@@ -29,6 +29,9 @@ final class SchedulerDriver {
   private static final long LONGEST_SLEEP_NANOS = Duration.ofHours(1).toNanos();
   private static final long SPARE_IDLE_SECONDS = 30;
 
+  /** With what is read ahead and what is made of them, frames take about four times their size. */
+  private static final long BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 20;
+
   private final Scheduler<AssignedChannel> scheduler;
   private final String copy;
   private final List<AssignedChannel> channels;
@@ -60,6 +63,7 @@ final class SchedulerDriver {
             channels,
             resources.setup().plan()::groupOf,
             assignment.connections(),
+            BACKLOG_BYTES / resources.config().copies().size(),
             resources.config().reportInterval(),
             System.nanoTime());
     while (mailboxes.size() < assignment.connections()) {

@@ -56,7 +56,11 @@ final class OldSnapshotWatch {
     atStart = passes == 0 ? statistics : atStart;
     firstSeen.keySet().retainAll(statistics.keySet());
     statistics.forEach(
-        (name, now) -> firstSeen.merge(name, now, (then, unused) -> then.oid() == now.oid() && now.updates() > 0 ? then : now));
+        (name, now) ->
+            firstSeen.merge(
+                name,
+                now,
+                (then, unused) -> then.oid() == now.oid() && now.updates() > 0 ? then : now));
   }
 
   /**
@@ -74,7 +78,9 @@ final class OldSnapshotWatch {
   int fillfactor(String table, TableStatistics now) {
     TableStatistics then = atStart.getOrDefault(table, now);
     if (passes < PASSES_UNTIL_LONG || !isMostlyUpdated(then, now)) {
-      return isMostlyUpdated(firstSeen.get(table), now) ? SELDOM_PRUNING_FILLFACTOR : USUAL_FILLFACTOR;
+      return isMostlyUpdated(firstSeen.get(table), now)
+          ? SELDOM_PRUNING_FILLFACTOR
+          : USUAL_FILLFACTOR;
     }
     long updates = now.updates() - then.updates();
     return updates < now.rows() ? 50 : updates < 3 * now.rows() ? 25 : 10;

@@ -360,7 +360,8 @@ public final class OldVersionCollector {
    */
   private void delete(String table, String from, String condition) throws SQLException {
     try {
-      long pages = session.number("SELECT pg_relation_size(?) / current_setting('block_size')::int", table);
+      long pages =
+          session.number("SELECT pg_relation_size(?) / current_setting('block_size')::int", table);
       long first = Long.parseLong(from.substring(1, from.indexOf(',')));
       for (long page = first; page < pages; page += PAGES_PER_DELETE) {
         session.execute(

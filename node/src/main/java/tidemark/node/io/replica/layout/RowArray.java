@@ -36,8 +36,14 @@ public final class RowArray extends PGobject implements PGBinaryObject, Pipeline
   private boolean hasUnchangedToast;
 
   public RowArray(int expectedRows) {
+    this(new ByteWriter(20 + 128 * expectedRows));
+  }
+
+  /** It overwrites the buffer, and needs it until it is {@linkplain #copied copied}. */
+  public RowArray(ByteWriter buffer) {
     setType("text[]");
-    out = new ByteWriter(20 + 128 * expectedRows);
+    out = buffer;
+    out.clear();
     // The header: one dimension, no nulls, the elements' type, their count so far, and the first
     // index.
     out.int32(1).int32(0).int32(TypeOid.TEXT).int32(0).int32(1);
@@ -58,7 +64,7 @@ public final class RowArray extends PGobject implements PGBinaryObject, Pipeline
     end(start);
   }
 
-  private void add(TableWrites.Version version) {
+  public void add(TableWrites.Version version) {
     int start = begin();
     Tuple row = version.row();
     for (int column = 0; column < row.columns(); column++) {
@@ -116,11 +122,16 @@ public final class RowArray extends PGobject implements PGBinaryObject, Pipeline
 
   @Override
   public void bind(ParameterList list, int index) throws SQLException {
+    copied().bind(list, index);
+  }
+
+  /** The same parameter, in memory of its own. */
+  public Pipeline.Parameter copied() {
     if (rows == 0) {
-      list.setNull(index, TypeOid.TEXT_ARRAY);
-    } else {
-      list.setBinaryParameter(index, out.toArray(), TypeOid.TEXT_ARRAY);
+      return (list, index) -> list.setNull(index, TypeOid.TEXT_ARRAY);
     }
+    byte[] bytes = out.toArray();
+    return (list, index) -> list.setBinaryParameter(index, bytes, TypeOid.TEXT_ARRAY);
   }
 
   private void quote(byte[] bytes, int from, int to) {

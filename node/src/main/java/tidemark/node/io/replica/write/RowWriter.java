@@ -10,6 +10,7 @@ import tidemark.core.apply.Batch;
 import tidemark.core.apply.Revocation;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.TableWrites;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.log.ValueFragment;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Pipeline;
@@ -32,11 +33,15 @@ public final class RowWriter {
           + " AND (typnamespace = 'tidemark_data'::regnamespace) IS TRUE";
 
   private static final int FIRST_VERSION_WITH_RETURNING_OLD = 18;
+  private static final int KEPT_BUFFER_BYTES = 256 << 10;
 
   private final Session session;
   private final Kind update;
   private final Pipeline pipeline;
   private final Map<Integer, TableStatements> tables = new HashMap<>();
+
+  /** Where one statement's rows are encoded. */
+  private ByteWriter buffer = new ByteWriter(0);
 
   public RowWriter(Session session) throws SQLException {
     this.session = session;
@@ -86,24 +91,28 @@ public final class RowWriter {
       TableStatements statements = statementsOf(writes.table());
       insert(statements, Kind.PASSING, writes.passing(), bulkInserts);
       statements.add(
-          writes.table().isKeyless() ? Kind.DELETE_KEYLESS : Kind.DELETE, writes.deleted());
-      statements.add(update, writes.updated());
+          writes.table().isKeyless() ? Kind.DELETE_KEYLESS : Kind.DELETE, writes.deleted(), buffer);
+      statements.add(update, writes.updated(), buffer);
       insert(statements, Kind.INSERT, writes.inserted(), bulkInserts);
     }
     for (BulkInsert insert : bulkInserts) {
       pipeline.flush();
-      insert.run(session);
+      insert.run(session, buffer);
+    }
+    if (buffer.array().length > KEPT_BUFFER_BYTES) {
+      buffer = new ByteWriter(0);
     }
     return all;
   }
 
-  private static void insert(
+  private void insert(
       TableStatements statements, Kind kind, List<TableWrites.Version> rows, List<BulkInsert> later)
       throws SQLException {
-    if (BulkInsert.isWorthwhile(rows)) {
-      later.add(new BulkInsert(statements.layout(), kind, rows));
+    BulkInsert bulk = new BulkInsert(statements.layout(), kind, rows);
+    if (bulk.isWorthwhile()) {
+      later.add(bulk);
     } else {
-      statements.add(kind, rows);
+      statements.add(kind, rows, buffer);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import tidemark.core.apply.Revocation;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.TableWrites.Version;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Pipeline;
@@ -19,6 +20,9 @@ import tidemark.node.io.replica.write.WriteSql.Kind;
 
 /** One table's statements on one session. Each is prepared when it is first needed. */
 final class TableStatements {
+  /** More rows go in further statements, so that a large batch is never in memory twice. */
+  private static final int STATEMENT_BYTES = 128 << 10;
+
   private final Pipeline pipeline;
   private final WriteSql sql;
   private final int writeType;
@@ -44,16 +48,28 @@ final class TableStatements {
     return writeType;
   }
 
-  void add(Kind kind, List<Version> versions) throws SQLException {
-    if (versions.isEmpty()) {
-      return;
+  /** The buffer is free again afterwards. */
+  void add(Kind kind, List<Version> versions, ByteWriter buffer) throws SQLException {
+    for (int from = 0; from < versions.size(); ) {
+      if (from > 0) {
+        pipeline.flush();
+      }
+      RowArray rows = new RowArray(buffer);
+      int count = 0;
+      while (from + count < versions.size() && rows.lengthInBytes() < STATEMENT_BYTES) {
+        rows.add(versions.get(from + count++));
+      }
+      add(kind, rows, count);
+      from += count;
     }
-    RowArray rows = RowArray.of(versions);
+  }
+
+  private void add(Kind kind, RowArray rows, int count) throws SQLException {
     String text = text(kind, formOf(rows));
     if (kind == Kind.INSERT || kind == Kind.PASSING) {
-      pipeline.add(text, rows);
+      pipeline.add(text, rows.copied());
     } else {
-      pipeline.addChecked(text, found -> requireAll(versions.size(), found), rows);
+      pipeline.addChecked(text, found -> requireAll(count, found), rows.copied());
     }
   }
 
