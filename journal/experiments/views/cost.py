@@ -8,7 +8,7 @@ import psycopg2
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS accounts (id int8 PRIMARY KEY, branch int, balance numeric, holder text);
-INSERT INTO accounts SELECT i, i % 100, i % 9973 / 100.0, md5(i::text) FROM generate_series(1, 100000) i ON CONFLICT DO NOTHING;
+INSERT INTO accounts SELECT i, i % 100, i % 9973 / 100.0, md5(i::text) FROM generate_series(1, 20000) i ON CONFLICT DO NOTHING;
 CREATE TABLE IF NOT EXISTS branches AS SELECT i AS id, i % 7 AS region FROM generate_series(0, 99) i"""
 
 # Each with how often it runs in one sample, and whether its plan is kept.
@@ -20,7 +20,7 @@ QUERIES = [
     ("SELECT count(*) FROM accounts WHERE holder LIKE '%abc%'", 1, False),
     ("SELECT branch, avg(balance) FROM accounts GROUP BY 1", 1, False),
     ("SELECT region, sum(balance) FROM accounts a JOIN branches b ON b.id = branch GROUP BY 1", 1, False),
-    ("SELECT sum(balance) FROM branches b JOIN accounts a ON a.id = b.id * 1000", 1, False),
+    ("SELECT sum(balance) FROM branches b JOIN accounts a ON a.id = b.id * 200", 1, False),
 ]
 
 
@@ -46,7 +46,7 @@ def main() -> None:
     for server in source, replica:
         server.execute("VACUUM ANALYZE")
     for query in QUERIES:
-        rounds = [(micros(source, *query), micros(replica, *query)) for _ in range(10)]
+        rounds = [(micros(source, *query), micros(replica, *query)) for _ in range(40)]
         plain, view = min(each[0] for each in rounds), min(each[1] for each in rounds)
         print(f"{plain:9.1f} {view:9.1f} us {view / plain:5.2f}  {query[0]}{' (kept plan)' * query[2]}", flush=True)
 
