@@ -105,6 +105,8 @@ Start here.
 | [definitions-from-outside](definitions-from-outside.md) | Collecting the defaults, constraints, views and grants that promotion needs |
 | [definitions-with-the-commit](definitions-with-the-commit.md) | Sending the changed definitions with each DDL command |
 | [carried-definitions](carried-definitions.md) | The source's views, functions, grants and policies on the live replica |
+| [same-meaning](same-meaning.md) | Casts, operators, checks, settings and memberships for the carried definitions |
+| [cheaper-view](cheaper-view.md) | What a table's view costs a look-up and a scan |
 | [partitions-for-readers](partitions-for-readers.md) | Excluding partitions, JIT, and attaching beside readers |
 | [gathering-shards](gathering-shards.md) | Promoting shards into one database |
 | [closing-the-old-source](closing-the-old-source.md) | Stopping the source in a planned promotion |

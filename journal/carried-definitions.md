@@ -27,7 +27,7 @@ Tables' views can be ahead of the published LSN, with names swapped. What binds 
 | **An SQL function that the view passes its rows through** | It is inlined with the reader's rights, and replaced without a lock. It returns the row, so a column that is not granted becomes an error there |
 
 The view is a security barrier, so a join does not probe its indexes; for the same shape of view that [cost 200 times](what-views-answer.md) on a join of 100 keys. Roles that bypass row security now pay that too.
-A second, unfiltered branch for them is the next step.
+A real policy on the storage that calls the filter, for an owner of the views who does not bypass it, would order the conditions with no barrier. That is not built.
 
 A view reads a table as its owner, and a filter cannot know through which view it is read. So each of the source's views gets a copy of the table's view, bound by exchanging two names in `pg_class` while it is defined.
 Rewriting the printed SQL would have had to tell a table from an alias, a type and a function.
@@ -49,4 +49,13 @@ It could keep the routines that name no table.
 
 ## What was checked
 `SourceDefinitionsTest` compares 20 queries for 4 roles with the source, after each of 10 migrations, a full resync and a promotion, on a single server and on a head.
-Of pagila's 8 views (`e1e5a85`, as a superuser), 7 gave the source's rows, and the materialized one was reported. Its 9 routines were made. PostgreSQL's regression database was not compared.
+[`answers.py`](experiments/views/answers.py) reads each view, and each table with row security, as each role on both servers (PostgreSQL 18.1, a single server):
+
+| Pairs of role and view | The same rows | An error on both | Refused by the replica | Other rows |
+|---|---|---|---|---|
+| pagila (`5319fe9`, without pgvector): 8 views, 48 roles | 32 | 347 | 0 | 5 |
+| The regression database: 220 views and tables, 46 roles | 1,362 | 8,543 | 201 | 14 |
+
+Most of those roles may read nothing. In pagila the other rows are one view's `array_agg` without an order, and its materialized view is empty. Its 9 routines were made.
+In the regression database they are three views of the clock and one of `pg_class`. That database was made without `regress.so`, nine of its scripts were run again without their `DROP`s, and the tables that `check` refuses were excluded.
+30 of its relations were refused to some role: 10 are or read materialized views, 5 need a real table, 3 a sequence, 3 an excluded table and 2 a function in C; 4 read a table with row security; one each has `ONLY`, a constant of a table's row type, or text that PostgreSQL prints and cannot parse.

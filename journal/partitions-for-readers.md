@@ -27,13 +27,36 @@ What is left is planning, 0.28 ms for each partition. The goal of three times th
 
 JIT is turned off by a setting of the database. Setting it from a function that the planner calls would spare plain tables, but `SET` fails during a parallel query.
 
-## The view's own cost
-A look-up by key took 131 µs with a kept plan and 285 µs with planning, against 3.4 and 12.6. The guard is 32 µs of that, each of the two `lsn()` 6, and `not_quarantined()` 6. So even free guards would not double the look-ups.
-The rest was not profiled; the plan has six subplans and two scans. Nothing was changed.
+## Pruning
+At 1,095 partitions, a look-up through the parent takes 204 ms against the source's 0.03, and one day's total of 100,000 rows 282 against 6.7 (PostgreSQL 18, a busy machine). [`pruning.py`](experiments/views/pruning.py) compares layouts, with a simpler view and 10,000 rows:
+
+| ms | Look-up | One day | |
+|---|---|---|---|
+| The source | 0.03 | 1.2 | |
+| The union | 99 | 108 | Kept |
+| A second, partitioned parent for each table, written into `pg_inherits` | 0.14 | 1.9 | It leaves the storage and all writes alone. But it takes a superuser, no dump of the replica could be restored, and `pg_upgrade` would fail. Refused |
+| `versions` partitioned by `_tm_to`, and itself a partition | 0.14 | 1.9 | The right one. Not built |
+
+The last needs these changes. Columns are altered through the top parent, and no longer for each member. A partition is attached with a scan, unless it is empty, and detached `CONCURRENTLY` after its LSN is published; until then the view hides it by `tableoid`.
+A resync's new storage cannot be attached beside the old, so a waiting site needs the union meanwhile. A promotion and a switchover detach and attach where they now change inheritance. Stored partitions need a scan each to convert.
+The view would then never be replaced, which would also end the work for each partition, and the wait under a user's own view.
+
+A tree of SQL functions that the planner inlines only if it cannot exclude them would prune with no new layout. It was dropped on paper: a subquery that is not flattened gets no index probes from a join, and no ordered scan.
 
 ## The roll
 If a reader holds a parent's view while no storage changes under it, the view is renamed in `pg_class` and left to that reader, and a new one takes its name and grants (`parents.sql`).
 A user's own view would go on with the old one, so then the change waits as before.
 
-The new view would refuse older snapshots. So each of the last 100 members that were added shows its rows only from its own LSN, and the view's floor stays. The same for a detached member would keep
-the parent's view on storage that can be altered or dropped without it; there the floor rises.
+The new view is there before its commit is published. It refused every reader until then, and older snapshots for good: 36 reads in a run of the bench on `core`, 32 of them at the roll and 4 at `ADD COLUMN`. Now the same run has none of 6,179.
+The view shows each member only for the LSNs at which it was one (`Attachments`).
+
+| For a member that has left | |
+|---|---|
+| Keep its branch | The view would rest on storage that is swept, or altered without it |
+| A small view in between, replaced before the sweep | Every reader of the parent locks that too |
+| Replace the parent's view in the publishing transaction | Older snapshots would still be refused |
+| **A function that finds the storage when it runs** | Only a reader below the member's last LSN calls it, and only if the bounds do not exclude it. It reads the whole partition, with no index |
+
+Readers of the old view have a dropped partition's storage locked, so that is set aside only when they are done. A roll still makes the whole view again: 1.4 to 2 s at 1,095 partitions, on a busy machine.
+
+After `ADD COLUMN` the planner refuses a query that uses the new column below its LSN (`AddedColumns`). Showing the default there, as PostgreSQL does for an old snapshot, would give new readers nulls where the same transaction has filled the column.

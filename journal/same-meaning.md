@@ -34,6 +34,7 @@ Memberships are not changed, since they belong to the whole server, and that may
 
 ## What it does not cover
 - `postgres_fdw` runs a domain's checks on each value that it reads. So a head gets only those that every stored value passes, and otherwise denies.
-- Roles change with no LSN, up to 6 s late.
+- Roles change with no LSN. They are looked at eight times a second; at first that was with each reading, up to 6 s apart.
+- A built-in text search configuration that a superuser has altered is not compared.
 - Dynamic SQL that puts `pg_has_role` or a `DO` block together from pieces is taken for a reader's own query.
 - Calls are compared by name, without their arguments' types, since renaming a type does not print its functions' callers again.
