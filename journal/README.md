@@ -70,6 +70,7 @@ Start here.
 | [giving-way](giving-way.md) | Keeping a sync's locks from blocking DDL on the source |
 | [resync](resync.md) | Resyncing one table while the others keep replicating |
 | [resync-snapshots](resync-snapshots.md) | Getting a snapshot for a resync without waiting for unrelated transactions |
+| [resync-speed](resync-speed.md) | Making a resync quick when sites wait for it |
 | [full-resync](full-resync.md) | Resyncing everything in place after the replication slot is lost |
 | [rebuilding-from-the-source](rebuilding-from-the-source.md) | Rebuilding a replica database that has no peer to be filled from |
 

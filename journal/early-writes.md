@@ -33,7 +33,7 @@ On each channel, all from the first chunk on that has one of these:
 | A closed or quarantined table; one with a view that an upgrade could not replace | |
 | A change that the server rejects | It may yet be rolled back, and must close no table |
 
-Also the rest of a stream that has had 16 rollbacks of written rows, and whatever a channel has not got to. A channel writes early on one connection only.
+Also the rest of a stream that has had 16 rollbacks of written rows, and whatever a channel has not got to. 
 
 ## Options
 | | For | Against |
@@ -78,6 +78,20 @@ reads all its retained versions. One more column of the foreign tables would men
 
 **Workers** probe two indexes more for each row of a table that has an uncommitted range on that channel.
 
+## On 500 tables
+On a quiet machine the batch cost `core` a worst lag of **34 s**, in two stalls. A smaller run on the busy one, with the replica's staged chunks counted each second, showed both.
+
+- **11 s at the daily roll of the partitions.** Capture had the source decode the backlog again, to find the DDL's report, although [the physical decoder needs no such search](one-way.md#backlogs). That exemption asks for a commit
+  at the head of the line. By our reading there was a keepalive, since the DDL had stopped the tellers. Such a look now gives up, and the keepalives are dropped.
+- **23 s at the commit.** A channel that is behind writes nothing early. And the table of inserts has five channels, on which slices took turns with the ordinary commits.
+
+A channel that has written 12 full slices in a row now writes two at once, and up to four, through the pipeline that a staged part uses. They commit in order. A slice that revokes anything ends the run, since it may kill a range.
+Overlapping from the first slice on was not built: capture sends 8 MB at a time, so every channel would always take four connections, and commits would find none.
+
+With both changes, in one quiet run: **worst lag 2.2 s**, p50 268 ms, and p99 1.3 s while the batch was open. The source needed 46 s for it, and its own commits had a p99 of 0.8 s; 26 of the 32 cores were busy.
+The seconds above 1 s were those of DDL and of the commit, at which about a seventh of the chunks were still unwritten. The two changes were not measured apart.
+Updates of `accounts` were waiting for a buffer's lock or for WAL in 44% of their samples, so fewer slices at once over all channels may well be quicker. That was not tried.
+
 ## Wrong guesses
 - The prototype trusted the source's row locks. But [a rollback can be reported late](silent-rollbacks.md), after a commit on the same row, and a new capture
   sends chunks to a channel that is already past their transaction. The simulation catches that (`ROW_LOCKS_TRUSTED`).
@@ -92,5 +106,5 @@ reads all its retained versions. One more column of the foreign tables would men
 A new capture [still decodes and queues the transaction again](bugs/large-transaction-is-decoded-again-after-a-failover.md). A stream is not adopted if it commits
 with fewer changes in chunks than the orphan has, nor after a change of decoder, which is an abort to the workers.
 
-By reading, an index that is created just after a rollback is built on rows that are yet to be revoked. If its expression fails on one, the index can be left out.
+An index that is created just after a rollback is built on rows that are yet to be revoked. If its expression fails on one, it is tried again every 2 s until they are gone.
 The full-size `rollbacks` and `spares` scenarios, 50 million rows, and the times of readers during a batch were not measured.

@@ -1,6 +1,6 @@
 # Copying one table again while the others go on
 
-The snapshot from a temporary slot, and the copying of one table after another, have since been [replaced](resync-snapshots.md).
+The snapshot from a temporary slot, and the copying of one table after another, have since been [replaced](resync-snapshots.md). So has [the pace](resync-speed.md), if sites wait.
 
 ## The problem
 `ALTER COLUMN ... USING`, a volatile default, `CREATE TABLE AS` and a renamed enum label change rows without logical decoding sending any of them to Tidemark. The table has to be resynced

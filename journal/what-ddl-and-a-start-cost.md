@@ -46,7 +46,7 @@ If a script fails beside the others, the rest run one by one, so a race cannot c
 
 ## A rewrite
 A change of type took the source 3.9 s for 3 million rows, and the site then waited 24 s. The initial sync of the same table took 3.1 s. A resync sends three pieces at a time through the queues,
-into a table that has its indexes, where the inserts took 35 µs a row. A wider window would not close that gap, and a direct fill would. Nothing was changed.
+into a table that has its indexes, where the inserts took 35 µs a row. A wider window would not close that gap, and a direct fill would, we thought. [A wider window and later indexes did](resync-speed.md).
 
 ## Wrong guesses
 - We suspected the event trigger of the source's slow commits on `core`. Their p99 fell from 0.5 to 4 s to under 0.1 s in most runs, with the trigger unchanged, once the replica stopped taking the shared cores.
