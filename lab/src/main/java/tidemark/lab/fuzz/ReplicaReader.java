@@ -30,6 +30,11 @@ final class ReplicaReader implements AutoCloseable {
         AND NOT EXISTS (SELECT FROM tidemark_data.followed WHERE relation = c.oid AND kind = 'VIEW')
         AND c.relname !~ '^_tm_(covered|spent|replaced)_' ORDER BY 1""";
 
+  private static final String CARRIED_VIEWS =
+      """
+      SELECT format('%s.%I', relnamespace::regnamespace, relname)
+      FROM tidemark_data.followed JOIN pg_class c ON c.oid = relation WHERE kind = 'VIEW'""";
+
   /** The outer join gives the LSN for an empty table too. */
   private static final String ONE_TABLE =
       """
@@ -99,6 +104,12 @@ final class ReplicaReader implements AutoCloseable {
             }
           }
           SimpleQueries.execute(connection, "COMMIT");
+          // As on the source, a view that has taken a table's name since then answers in its place.
+          for (String view : SimpleQueries.column(connection, CARRIED_VIEWS)) {
+            if (answers.remove(view) != null) {
+              errors.put(view, "the name is a view's by now");
+            }
+          }
           return Optional.of(new ReplicaRead(lsn, queryLsn(), answers, refused, errors, true));
         });
   }
