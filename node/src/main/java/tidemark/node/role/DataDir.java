@@ -218,7 +218,8 @@ public final class DataDir implements AutoCloseable {
             config.source() instanceof SourceUri.Generator generator ? generator : null,
             config.sites(),
             config.selection(),
-            config.decoding(),
+            // The first release cannot read "auto", and runs again if the upgrade is refused.
+            config.decoding() == Decoding.AUTO ? null : config.decoding(),
             config.members().get(0).port(),
             hasOperatorsCertificates(config) ? config.tls().orElseThrow().toString() : null);
     AtomicFileWriter.write(
