@@ -130,6 +130,7 @@ Start here.
 | [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, auditing one against the other, and where the lag is |
 | [catching-up](catching-up.md) | Decoding a WAL backlog in several SQL sessions |
 | [physical-decoder](physical-decoder.md) | Turning the physical WAL into `pgoutput`'s messages |
+| [the-default-decoder](the-default-decoder.md) | Making `auto` the default; minor releases; catalogs for a failover; why logical decoding cannot keep up |
 | [wal-catalogs](wal-catalogs.md) | Following the source's catalogs in the physical WAL, and keeping them for a restart |
 | [large-parts](large-parts.md) | Applying one channel's share of a large transaction on several connections |
 | [log-records](log-records.md) | Writing fewer WAL records on the replica for a large transaction |

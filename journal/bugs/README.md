@@ -616,6 +616,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [A member of pg_read_all_data could hold up every call of Tidemark's functions](reader-of-all-data-could-queue-for-the-schemas-lock.md) |
 | Stall | [A moved row that had been removed could be taken for lost](a-removed-moved-row-was-taken-for-lost.md) |
 | Stall | [A moved row that was only late was taken for lost, and its table closed](a-row-that-was-only-late-was-taken-for-lost.md) |
+| Stall | [A new physical decoder streamed large transactions that had been delivered](a-new-decoder-streamed-what-was-delivered.md) |
 | Stall | [A note that a channel had been slow hid that its shard waited for a lost row](a-stale-note-hid-that-a-shard-waited-for-a-lost-row.md) |
 | Stall | [A paused site refused readers after a restart of everything](paused-site-refuses-after-a-restart-of-everything.md) |
 | Stall | [A promoted head changed rows one by one if the statement had a cast](a-promoted-head-changes-rows-one-by-one.md) |

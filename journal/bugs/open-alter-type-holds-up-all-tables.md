@@ -6,7 +6,7 @@ Open. Stall.
 
 **How it showed.** It lasts as long as the transaction. 8 s of renames held the replica up for three minutes.
 
-**Cause.** PostgreSQL's walsender locks a composite type to print its values. DDL costs the replica more than the source.
+**Cause.** PostgreSQL's walsender locks a composite type to print its values; the physical decoder takes no lock. DDL costs the replica more than the source.
 
 **What was tried.** Nothing yet. No small fix is known.
 

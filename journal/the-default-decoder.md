@@ -1,0 +1,68 @@
+# The default decoder
+
+## The problem
+With logical decoding the replica was 10 to 18 s behind on `core`, and p99 on `bank` was 205 to 613 ms. With the physical decoder it was about 1 s and 30 to 46 ms.
+Only that decoder sees [DDL that leaves no trace](bugs/ddl-that-the-look-at-the-catalogs-misses.md). So `decoding = "auto"` is the default.
+
+## Minor releases
+The WAL's format is private. We had guessed that it is frozen within a major release. The headers of 15.0 to 18.7 show two changes: blocks of the visibility map in heap records
+(17 and 18), and a version in the header of composite values (15 to 18). The decoder needed no change for the second, but would not have noticed if it had.
+
+| For a release newer than any that was checked | Against |
+|---|---|
+| Decode it if its records have a known form, as before | A change inside a value has no flag |
+| The same, and audit it fully at first | That finds a wrong row only after it was published, and only for what the first hours hold |
+| **`"auto"` leaves it to the walsender; `"physical"` decodes it** | A quarterly update costs lag until Tidemark is upgraded, or the operator decides |
+
+16.16 and 17.12 have both changes, and were run. 15.20 and 18.7 were only read.
+
+## Catalogs for every backlog
+A backlog needs the catalogs as they were at its start. Three starts lacked them, so a walsender decoded up to the backlog's last DDL.
+
+| Start | Now |
+|---|---|
+| The first, behind the initial sync | They are read when the slot is made. With the new default, one walsender would otherwise have replaced four sessions for hours of WAL |
+| A restart before the slot had passed that reading | A scan first shows that the WAL continues them, and since when they hold |
+| Another capture node | Spares copy their leader's folder |
+
+| For another node | Against |
+|---|---|
+| A ledger | Fencing, reading and copying it lie on each start's way, also where there is no spare. Not built |
+| Each spare follows the WAL itself | The whole WAL once more over the network. Not built |
+| Each spare reads the catalogs now and then | A reading is of use only until `restart_lsn` passes it, which takes a second. Not built |
+| **The leader sends its files** | A node that was away has none |
+
+## What the suite found
+It ran once with `"auto"`, on a machine with a load of 200 to 350.
+- A new decoder [streamed large transactions that had been delivered](bugs/a-new-decoder-streamed-what-was-delivered.md).
+- The first release could not read `"auto"` in `run.json`, and so could not be started again after a refused upgrade.
+- One restart found its stored catalogs of no use. The cause was not found. One possible cause is gone: the log was cut at `restart_lsn` at each start, and now only where the WAL differs.
+
+## An unsteady commit
+`pgoutput` prints a label that was renamed under an open transaction as its caches decide. If capture crashes just after such a commit, its [digest](one-way.md) may not come out again, and
+capture stops as for a restored source. Leaving users' types out of the digest was built, and taken back: a splice amid a transaction keeps the commit's time, so a difference in an enum
+or a domain would have passed. The physical decoder prints such a commit the same each time from its stored catalogs. The stop remains for commits that a walsender decodes.
+
+## Logical decoding at the bank's load
+On `bank`, the walsender takes a whole core: 49% in the kernel, for a `recv` at each WAL record and a `send` at each message, and 45% in PostgreSQL, where no function has over 2%.
+A profile on `core` had 68% in the kernel and printed no rows, so it was probably of the bench's own walsender, on a disturbed host. If so, that one is nearly full from the records alone.
+Neither shows the publication's size or the look at the catalogs.
+
+So a catch-up cannot help `core` for long: the walsender that waits at its end has to skip the same WAL.
+
+**Built and not kept:** [SQL decoders that stay](experiments/walsender/decoders-that-stay.patch) while the WAL grows faster than the walsender went. Each takes 250 ms of WAL, and
+`pg_log_standby_snapshot()` keeps its start near. In one run of 62 s on `core`, the lag had grown to 17 s when they took over, and fell to 5 to 7 s by the end, with a jump of 4 s at the next
+DDL. The source took 13.3 cores, and its commits had a p99 of 3 s, which was not traced. We had expected a lag of 0.7 s for two more cores.
+
+A backlog of 2.9 million of the bank's rows drained at 270,000 a second with logical decoding, and at 426,000 without the start. That is about the rate at which the waiting walsender skips.
+
+## What the source keeps
+64 connections commit as fast as they can (`--phases source`). One short run each, on 32 cores that the replica shares.
+
+| | Alone, transactions/s | Share |
+|---|--:|--:|
+| A standby | 23,823 | 1.01 |
+| Tidemark, on the source's disk | 24,852 | 0.85 |
+| Tidemark, with its queues and replica in memory; a disturbed host | 16,687 | 0.92 |
+
+The goal of 0.95 is not shown. The slot's advance, replica identities, `wal_level` and the triggers were not measured apart.
