@@ -53,3 +53,5 @@ A node polls no database for it. The fence ends its roles as a promotion always 
 
 - The new queues were first made by `ClusterBootstrap.adopt`, as for a replica that has lost its queues. That attaches only the first copy, so the second site was copied again from its peer. The test now compares its files.
 - The event triggers reported the promotion's own `DROP TABLE` of Tidemark's storage as 67 tables that had never been published, and the new replica closed each in turn. They now pass over those commands.
+- To take the installation out of the stop, its event triggers were first made disabled, and enabled later. Capture rightly took that for a time without reports, and resynced all 500 tables. One open transaction
+  beside the conversion did not work either: the promotion ended its session. So the installation stays in the stop.

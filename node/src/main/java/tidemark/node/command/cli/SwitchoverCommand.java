@@ -1,5 +1,7 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.command.promote.DryRun;
+
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -31,8 +33,6 @@ import tidemark.node.command.verify.VerifyReport;
       "  tidemark switchover --config cluster.toml --site recovery --yes --json"
     })
 final class SwitchoverCommand implements Callable<Integer> {
-  /** The answer to {@code --dry-run}. */
-  private record Rehearsal(String summary, boolean unfinished, List<Problem> problems) {}
 
   @Mixin private ReplicatorOptions replicator;
 
@@ -108,13 +108,9 @@ final class SwitchoverCommand implements Callable<Integer> {
   }
 
   private int rehearse(Switchover switchover) throws Exception {
-    List<Problem> problems = switchover.isBegun() ? List.of() : switchover.problems();
-    Rehearsal rehearsal = new Rehearsal(switchover.summary(), switchover.isBegun(), problems);
-    System.out.println(replicator.json ? Json.write(rehearsal) : rehearsal.summary());
-    if (!problems.isEmpty()) {
-      throw new ProblemException(problems);
-    }
-    return 0;
+    DryRun.Forecast forecast = switchover.forecast();
+    System.out.println(replicator.json ? Json.write(forecast) : forecast.text());
+    return forecast.problems().isEmpty() ? 0 : 1;
   }
 
   private int run(Switchover switchover) throws Exception {

@@ -1,5 +1,9 @@
 package tidemark.node.command.switchover;
 
+import java.util.stream.Stream;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.node.Json;
+
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -144,7 +148,10 @@ final class NewPrimary {
     }
   }
 
-  /** Leaves no slot, and the direction as it was. */
+  /** False once a promotion has removed the replica's own tables. */
+boolean isUntidied() throws SQLException { return session.hasRelation("tidemark_data.catalog"); }
+
+/** Leaves no slot, and the direction as it was. */
   void revoke() throws SQLException {
     if (phase() != SwitchoverPhase.BEGUN) {
       stream().remove(session);
@@ -167,7 +174,8 @@ final class NewPrimary {
 
   /** Does all for the new slot that can be done while the old source takes writes. */
   void reserveAbove(Position old, long mostWalSkipped) throws SQLException {
-    for (int pass = 0; pass < 2; pass++) {
+    Stream.of(Drained.class, Seal.Sealed.class, Reversal.class, SchemaChange.Ddl.class).forEach(Json::prepare);
+for (int pass = 0; pass < 2; pass++) {
       stream().moveWalAbove(new Lsn(old.read().bits() + WAL_MARGIN_BYTES), mostWalSkipped);
       stream().reserve();
     }
@@ -182,12 +190,14 @@ final class NewPrimary {
   }
 
   /** {@code stop} is the closed source's version. */
-  void noteDrained(String stop) throws SQLException {
+  void noteStop(String stop) throws SQLException { save(record().withStop(stop)); }
+
+/** The site is fenced, and its promotion has yet to remove what this reads. */
+void noteDrained() throws SQLException {
     TimedLsn lastCommit =
         new Installation(session)
             .progress().stream().map(ChannelProgress::applied).reduce(TimedLsn.ZERO, TimedLsn::max);
     note("drained", new Drained(new CatalogVersions(session).latest().source(), lastCommit));
-    save(record().withStop(stop));
   }
 
   void noteSealed(Seal.Sealed sealed) throws SQLException {

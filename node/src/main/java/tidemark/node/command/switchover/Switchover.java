@@ -1,5 +1,10 @@
 package tidemark.node.command.switchover;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import tidemark.node.command.promote.DryRun;
+
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -50,7 +55,10 @@ public final class Switchover {
   private static final Duration NODES_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
-  private static final VerifyRequest ALL_ROWS =
+  /** By how much starting the stream lengthens a promotion's stop. */
+private static final double WITH_THE_NEW_STREAM = 1.4;
+
+private static final VerifyRequest ALL_ROWS =
       new VerifyRequest(List.of(), List.of(), 4, 100, Duration.ofSeconds(30), true);
 
   private final Scope scope;
@@ -114,7 +122,7 @@ public final class Switchover {
     return new Obstacles(config, site);
   }
 
-  public PromotionRequest promotionRequest() {
+  private PromotionRequest promotionRequest() {
     return PromotionRequest.planned(
         new PromotionRequest.Replicator(config, site, Optional.empty()));
   }
@@ -124,8 +132,17 @@ public final class Switchover {
     return primary.phase() != SwitchoverPhase.DONE;
   }
 
-  /** For one that is not begun. */
-  public List<Problem> problems() throws InterruptedException {
+  /** What the switchover would refuse for, leave out and take. It changes nothing. */
+public DryRun.Forecast forecast() throws Exception {
+if (primary.isFenced()) { throw new ProblemException("a switchover to site %s is unfinished".formatted(site.name()), "", "To finish it, leave out --dry-run."); }
+Set<Problem> problems = new LinkedHashSet<>(problems());
+DryRun.Forecast promoted;
+try { promoted = DryRun.of(promotionRequest()); } catch (ProblemException e) { promoted = new DryRun.Forecast(e.problems(), List.of(), List.of(), null); }
+problems.addAll(promoted.problems());
+return new DryRun.Forecast(List.copyOf(problems), promoted.leftOut(), Stream.concat(Stream.of(summary()), promoted.notes().stream()).toList(), promoted.secondsWithoutWrites() == null ? null : promoted.secondsWithoutWrites() * WITH_THE_NEW_STREAM);
+}
+
+private List<Problem> problems() throws InterruptedException {
     SameReplicatorCheck.ofAll(config);
     return obstacles().find();
   }
@@ -233,7 +250,7 @@ public final class Switchover {
           awaitWhole(other, promotion.drainedTo());
         }
       }
-      primary.noteDrained(outside.version());
+      primary.noteStop(outside.version());
     }
     promotion.allow(Moment.BEFORE_OPEN);
     promotion.runTo(Moment.AFTER_FENCE);
@@ -279,9 +296,12 @@ public final class Switchover {
 
   private void startStream() throws Exception {
     seal.admit();
-    hasOpenedByItself = !promotion.runTo(Moment.BEFORE_OPEN);
-    if (!hasOpenedByItself) {
-      primary.startStream(reversed(), request.mostWalSkipped());
+    hasOpenedByItself = !primary.isUntidied();
+if (hasOpenedByItself) { return; }
+promotion.allow(Moment.BEFORE_OPEN);
+primary.noteDrained();
+
+hasOpenedByItself = !promotion.runTo(Moment.BEFORE_OPEN); if (!hasOpenedByItself) { primary.startStream( reversed(), request.mostWalSkipped());
     }
   }
 

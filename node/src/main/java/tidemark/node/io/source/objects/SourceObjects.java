@@ -1,5 +1,9 @@
 package tidemark.node.io.source.objects;
 
+import com.google.common.primitives.Ints;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
@@ -142,23 +146,24 @@ public final class SourceObjects {
   public static void installWhileClosed(
       Session session, String name, TableSelection selection, DatabaseUri replica)
       throws SQLException {
+    session.execute("BEGIN");
     if (!hasSchema(session, name)) {
-      session.execute("BEGIN;\n" + script(name, purpose(replica)));
+      session.execute(script(name, purpose(replica)));
       select(session, name, selection);
-      session.execute(
-          ("SELECT %1$s.run_own_ddl('ALTER PUBLICATION %1$s ADD TABLE ' || string_agg('ONLY ' || oid::regclass, ', '), true)"
-                  + " FROM (%2$s) t WHERE identified AND publishable HAVING count(*) > 0; COMMIT")
-              .formatted(name, new SourceCatalog(name).query("tables.sql", Map.of())));
     }
-    String rest =
-        "SELECT oid::int4 FROM (%s) t WHERE publishable AND oid NOT IN (SELECT prrelid FROM pg_publication_rel"
-            + " WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = '%s'))";
-    publish(
-        guarded(session, name),
-        name,
-        session.list(
-            rest.formatted(new SourceCatalog(name).query("tables.sql", Map.of()), name),
-            row -> row.getInt(1)));
+    Map<Boolean, List<Integer>> byIdentity = Map.of(true, new ArrayList<>(), false, new ArrayList<>());
+    session.list(
+        ("SELECT identified, oid::int4 FROM (%s) t WHERE publishable AND oid NOT IN ("
+                + "SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname ^@ '%s')")
+            .formatted(new SourceCatalog(name).query("tables.sql", Map.of()), name),
+        row -> byIdentity.get(row.getBoolean(1)).add(row.getInt(2)));
+    session.call(
+        ("SELECT %1$s.run_own_ddl('ALTER PUBLICATION %1$s ADD TABLE ' || string_agg('ONLY ' || id::regclass, ', '), true)"
+                + " FROM unnest(?::int4[]::oid[]) id HAVING count(*) > 0")
+            .formatted(name),
+        (Object) Ints.toArray(byIdentity.get(true)));
+    session.execute("COMMIT");
+    publish(guarded(session, name), name, byIdentity.get(false));
   }
 
   /** Each table has a transaction of its own, so that none can deadlock with the application's. */
@@ -418,9 +423,7 @@ public final class SourceObjects {
     terminateWalsender(session, name);
     terminateEarlierPhysicalWalsenders(session, name);
     session.call("SELECT pg_drop_replication_slot(slot_name) " + SLOT, name);
-    for (String trigger : session.texts("SELECT evtname " + TRIGGERS_OF.formatted(name))) {
-      session.execute("DROP EVENT TRIGGER " + Sql.name(trigger));
-    }
+    for (String trigger : session.texts("SELECT evtname " + TRIGGERS_OF.formatted(name))) { session.execute("DROP EVENT TRIGGER " + Sql.name(trigger)); }
   }
 
   /** Fails, having changed nothing, if the slot is in use. */
