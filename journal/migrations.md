@@ -87,6 +87,8 @@ One run on four cores of a busy machine, PostgreSQL 18, `tidemark run` with 1,00
 Each table's view is made again whether or not it has changed, so a long report is ended. Comparing first, as for the shared views, would spare it in a
 release that leaves the views alone; that is not built.
 
+A [switchover](switchover.md) adds the znode `/direction`, the file `direction.json`, `Setup.lsnEra` and the table `tidemark.lsn_offset`. Where they are absent there has been none, so format 6 needs no step for them.
+
 ## Wrong guesses
 
 - A site that waits was expected to have deferred views whenever a table is closed. It stops *before* that commit, and applies it only once resynced rows arrive.

@@ -44,6 +44,16 @@ The seal runs while the promotion converts the site, so it adds nothing to the s
 Creating a slot waits for every open transaction of the server, in other databases too. So a temporary slot is made before the stop, and is only advanced and copied during it. A kill before that leaves no slot.
 All tables are published by one statement, where a first start takes a transaction for each.
 
+## LSNs
+
+A reader's LSN must not go back, and it should be a position in the source's WAL, so that a client can wait for its own commit. Between two unrelated WALs, both hold only if the new one is ahead.
+
+| Option | |
+|---|---|
+| Switch segments on the new primary until it is ahead | Exact, and done before the stop. But a replica writes more WAL than its source, so the gap for the way back grows without bound. It was the first design, with a refusal that named `pg_resetwal` |
+| An offset wherever the source's positions are read | Both decoders, the notes on the source and the history checks would each have to translate, and users' positions still would |
+| **Segments for a gap of up to 4 GB; beyond that, a count in the top byte of `consistent_lsn()` alone** | Chosen. All else stays a plain position. `wait_for_lsn` can tell the two kinds apart. The other sites drop and add `_tm_from`, so that their rows count as old. There is room for 127 such switchovers |
+
 ## The direction
 
 It is stored as locations (`Direction`), and not as a count of exchanges, so that it gives the same result whether or not the operator has edited the file.
@@ -55,3 +65,4 @@ A node polls no database for it. The fence ends its roles as a promotion always 
 - The event triggers reported the promotion's own `DROP TABLE` of Tidemark's storage as 67 tables that had never been published, and the new replica closed each in turn. They now pass over those commands.
 - To take the installation out of the stop, its event triggers were first made disabled, and enabled later. Capture rightly took that for a time without reports, and resynced all 500 tables. One open transaction
   beside the conversion did not work either: the promotion ended its session. So the installation stays in the stop.
+- The schema was expected to come back by itself. A stored generated column came back as a plain one with a trigger, and on 18 a partition's NOT NULL under another name. `complete.sql` puts both right.

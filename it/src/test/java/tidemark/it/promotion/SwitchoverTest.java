@@ -55,8 +55,9 @@ class SwitchoverTest {
         List<String> schema = first.rows(SCHEMA);
         List<String> files = first.rows(FILES);
 
-        assertThat(finish(cluster.command("switchover", "--dry-run"), 1)).contains("without:table public.drafts");
-String refused = finish(cluster.command("switchover", "--yes"), 1);
+        assertThat(finish(cluster.command("switchover", "--dry-run"), 1))
+            .contains("without:table public.drafts");
+        String refused = finish(cluster.command("switchover", "--yes"), 1);
         assertThat(refused).contains("without:table public.drafts");
         assertThat(second.rows("SELECT slot_name FROM pg_replication_slots")).isEmpty();
         first.execute("CALL trade(2)");

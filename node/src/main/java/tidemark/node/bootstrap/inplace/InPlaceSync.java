@@ -1,7 +1,9 @@
 package tidemark.node.bootstrap.inplace;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,8 @@ import tidemark.node.io.source.Source;
 
 /** An initial sync into a database that has the rows. It resumes where an earlier one stopped. */
 public final class InPlaceSync {
+  private static final int READING_ATTEMPTS = 25;
+
   private final Config config;
   private final Copy copy;
   private final Reversal reversal;
@@ -149,8 +153,15 @@ public final class InPlaceSync {
     @Override
     public Optional<DefinitionReading> definitions() throws SQLException {
       try (Scope reading = new Scope()) {
-        return new DefinitionReader(Database.source(primary).open(reading, "definitions"))
-            .tryRead();
+        DefinitionReader reader =
+            new DefinitionReader(Database.source(primary).open(reading, "definitions"));
+        Optional<DefinitionReading> found = reader.tryRead();
+        // Without one, a site would take its carried views and grants away until capture's next.
+        for (int attempt = 1; found.isEmpty() && attempt < READING_ATTEMPTS; attempt++) {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+          found = reader.tryRead();
+        }
+        return found;
       }
     }
 

@@ -1,9 +1,6 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.command.promote.DryRun;
-
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,6 +12,7 @@ import tidemark.node.Json;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Quantity;
 import tidemark.node.base.task.Scope;
+import tidemark.node.command.promote.DryRun;
 import tidemark.node.command.switchover.Switchover;
 import tidemark.node.command.switchover.SwitchoverReport;
 import tidemark.node.command.switchover.SwitchoverRequest;

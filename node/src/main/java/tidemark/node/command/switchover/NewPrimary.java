@@ -1,9 +1,5 @@
 package tidemark.node.command.switchover;
 
-import java.util.stream.Stream;
-import tidemark.core.ddl.SchemaChange;
-import tidemark.node.Json;
-
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,14 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.switchover.Heirs;
 import tidemark.core.switchover.LsnEra;
 import tidemark.core.switchover.SwitchoverPhase;
+import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
@@ -149,9 +148,11 @@ final class NewPrimary {
   }
 
   /** False once a promotion has removed the replica's own tables. */
-boolean isUntidied() throws SQLException { return session.hasRelation("tidemark_data.catalog"); }
+  boolean isUntidied() throws SQLException {
+    return session.hasRelation("tidemark_data.catalog");
+  }
 
-/** Leaves no slot, and the direction as it was. */
+  /** Leaves no slot, and the direction as it was. */
   void revoke() throws SQLException {
     if (phase() != SwitchoverPhase.BEGUN) {
       stream().remove(session);
@@ -174,8 +175,9 @@ boolean isUntidied() throws SQLException { return session.hasRelation("tidemark_
 
   /** Does all for the new slot that can be done while the old source takes writes. */
   void reserveAbove(Position old, long mostWalSkipped) throws SQLException {
-    Stream.of(Drained.class, Seal.Sealed.class, Reversal.class, SchemaChange.Ddl.class).forEach(Json::prepare);
-for (int pass = 0; pass < 2; pass++) {
+    Stream.of(Drained.class, Seal.Sealed.class, Reversal.class, SchemaChange.Ddl.class)
+        .forEach(Json::prepare);
+    for (int pass = 0; pass < 2; pass++) {
       stream().moveWalAbove(new Lsn(old.read().bits() + WAL_MARGIN_BYTES), mostWalSkipped);
       stream().reserve();
     }
@@ -190,10 +192,12 @@ for (int pass = 0; pass < 2; pass++) {
   }
 
   /** {@code stop} is the closed source's version. */
-  void noteStop(String stop) throws SQLException { save(record().withStop(stop)); }
+  void noteStop(String stop) throws SQLException {
+    save(record().withStop(stop));
+  }
 
-/** The site is fenced, and its promotion has yet to remove what this reads. */
-void noteDrained() throws SQLException {
+  /** The site is fenced, and its promotion has yet to remove what this reads. */
+  void noteDrained() throws SQLException {
     TimedLsn lastCommit =
         new Installation(session)
             .progress().stream().map(ChannelProgress::applied).reduce(TimedLsn.ZERO, TimedLsn::max);

@@ -2,6 +2,7 @@ package tidemark.node.command.switchover;
 
 import com.google.common.primitives.Ints;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ import tidemark.node.status.StatusClient;
 record Obstacles(Config config, Site site) {
   private static final String PROMOTE =
       " \"tidemark promote\" does not need that, but has no way back.";
+
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
+  private static final long POLL_MILLIS = 200;
 
   private static final String CUTOFFS =
       """
@@ -72,7 +76,7 @@ record Obstacles(Config config, Site site) {
 
   /** Those that the nodes and the databases show. */
   List<Problem> find() throws InterruptedException {
-    List<Problem> problems = new ArrayList<>(ofTheReplicator());
+    List<Problem> problems = new ArrayList<>(lastingOfTheReplicator());
     Database source = Database.source((DatabaseUri) config.source());
     Database asked = source;
     try (Scope scope = new Scope()) {
@@ -95,6 +99,16 @@ record Obstacles(Config config, Site site) {
           SourceStop.refused(e) ? SourceStop.foundClosed(source.uri()) : asked.cannotUse(e));
     }
     return problems;
+  }
+
+  /** The nodes may be starting, and the status learns a moment late that a site has opened. */
+  private List<Problem> lastingOfTheReplicator() throws InterruptedException {
+    for (long since = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+      List<Problem> found = ofTheReplicator();
+      if (found.isEmpty() || System.nanoTime() - since > START_TIMEOUT.toNanos()) {
+        return found;
+      }
+    }
   }
 
   private List<Problem> ofTheReplicator() throws InterruptedException {

@@ -1,18 +1,16 @@
 package tidemark.node.command.switchover;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import tidemark.node.command.promote.DryRun;
-
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -32,6 +30,7 @@ import tidemark.node.bootstrap.inplace.InPlaceSync;
 import tidemark.node.bootstrap.inplace.Reversal;
 import tidemark.node.bootstrap.inplace.Seal;
 import tidemark.node.command.promote.Differences;
+import tidemark.node.command.promote.DryRun;
 import tidemark.node.command.promote.ProgressListener;
 import tidemark.node.command.promote.PromotionReport;
 import tidemark.node.command.promote.PromotionRequest;
@@ -56,9 +55,9 @@ public final class Switchover {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
   /** By how much starting the stream lengthens a promotion's stop. */
-private static final double WITH_THE_NEW_STREAM = 1.4;
+  private static final double WITH_THE_NEW_STREAM = 1.4;
 
-private static final VerifyRequest ALL_ROWS =
+  private static final VerifyRequest ALL_ROWS =
       new VerifyRequest(List.of(), List.of(), 4, 100, Duration.ofSeconds(30), true);
 
   private final Scope scope;
@@ -133,16 +132,31 @@ private static final VerifyRequest ALL_ROWS =
   }
 
   /** What the switchover would refuse for, leave out and take. It changes nothing. */
-public DryRun.Forecast forecast() throws Exception {
-if (primary.isFenced()) { throw new ProblemException("a switchover to site %s is unfinished".formatted(site.name()), "", "To finish it, leave out --dry-run."); }
-Set<Problem> problems = new LinkedHashSet<>(problems());
-DryRun.Forecast promoted;
-try { promoted = DryRun.of(promotionRequest()); } catch (ProblemException e) { promoted = new DryRun.Forecast(e.problems(), List.of(), List.of(), null); }
-problems.addAll(promoted.problems());
-return new DryRun.Forecast(List.copyOf(problems), promoted.leftOut(), Stream.concat(Stream.of(summary()), promoted.notes().stream()).toList(), promoted.secondsWithoutWrites() == null ? null : promoted.secondsWithoutWrites() * WITH_THE_NEW_STREAM);
-}
+  public DryRun.Forecast forecast() throws Exception {
+    if (primary.isFenced()) {
+      throw new ProblemException(
+          "a switchover to site %s is unfinished".formatted(site.name()),
+          "",
+          "To finish it, leave out --dry-run.");
+    }
+    Set<Problem> problems = new LinkedHashSet<>(problems());
+    DryRun.Forecast promoted;
+    try {
+      promoted = DryRun.of(promotionRequest());
+    } catch (ProblemException e) {
+      promoted = new DryRun.Forecast(e.problems(), List.of(), List.of(), null);
+    }
+    problems.addAll(promoted.problems());
+    return new DryRun.Forecast(
+        List.copyOf(problems),
+        promoted.leftOut(),
+        Stream.concat(Stream.of(summary()), promoted.notes().stream()).toList(),
+        promoted.secondsWithoutWrites() == null
+            ? null
+            : promoted.secondsWithoutWrites() * WITH_THE_NEW_STREAM);
+  }
 
-private List<Problem> problems() throws InterruptedException {
+  private List<Problem> problems() throws InterruptedException {
     SameReplicatorCheck.ofAll(config);
     return obstacles().find();
   }
@@ -297,11 +311,15 @@ private List<Problem> problems() throws InterruptedException {
   private void startStream() throws Exception {
     seal.admit();
     hasOpenedByItself = !primary.isUntidied();
-if (hasOpenedByItself) { return; }
-promotion.allow(Moment.BEFORE_OPEN);
-primary.noteDrained();
+    if (hasOpenedByItself) {
+      return;
+    }
+    promotion.allow(Moment.BEFORE_OPEN);
+    primary.noteDrained();
 
-hasOpenedByItself = !promotion.runTo(Moment.BEFORE_OPEN); if (!hasOpenedByItself) { primary.startStream( reversed(), request.mostWalSkipped());
+    hasOpenedByItself = !promotion.runTo(Moment.BEFORE_OPEN);
+    if (!hasOpenedByItself) {
+      primary.startStream(reversed(), request.mostWalSkipped());
     }
   }
 

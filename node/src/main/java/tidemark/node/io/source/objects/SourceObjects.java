@@ -1,9 +1,6 @@
 package tidemark.node.io.source.objects;
 
 import com.google.common.primitives.Ints;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
@@ -151,7 +148,8 @@ public final class SourceObjects {
       session.execute(script(name, purpose(replica)));
       select(session, name, selection);
     }
-    Map<Boolean, List<Integer>> byIdentity = Map.of(true, new ArrayList<>(), false, new ArrayList<>());
+    Map<Boolean, List<Integer>> byIdentity =
+        Map.of(true, new ArrayList<>(), false, new ArrayList<>());
     session.list(
         ("SELECT identified, oid::int4 FROM (%s) t WHERE publishable AND oid NOT IN ("
                 + "SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname ^@ '%s')")
@@ -423,7 +421,9 @@ public final class SourceObjects {
     terminateWalsender(session, name);
     terminateEarlierPhysicalWalsenders(session, name);
     session.call("SELECT pg_drop_replication_slot(slot_name) " + SLOT, name);
-    for (String trigger : session.texts("SELECT evtname " + TRIGGERS_OF.formatted(name))) { session.execute("DROP EVENT TRIGGER " + Sql.name(trigger)); }
+    for (String trigger : session.texts("SELECT evtname " + TRIGGERS_OF.formatted(name))) {
+      session.execute("DROP EVENT TRIGGER " + Sql.name(trigger));
+    }
   }
 
   /** Fails, having changed nothing, if the slot is in use. */
