@@ -20,6 +20,8 @@ import tidemark.lab.rig.Database;
 class PartitionsTest {
   private static final String TOTAL = "SELECT sum(amount) FROM postings";
 
+  private static final String AS_OF = "SET LOCAL tidemark.as_of = whole; ";
+
   private static final String LEDGER =
       """
       CREATE TABLE postings (day date, "the kind" text, amount int) PARTITION BY RANGE (day);
@@ -70,7 +72,10 @@ class PartitionsTest {
             "63");
         assertThat(answer(report, "SELECT sum(amount) FROM feb")).isEqualTo("16");
         assertThat(answer(report, TOTAL)).isEqualTo("15");
+        change(replication, "SELECT tidemark_cutoff.create('whole')", "63");
         change(replication, "ALTER TABLE postings DETACH PARTITION old", "62");
+        latest.execute("ROLLBACK; BEGIN; " + AS_OF);
+        assertThat(answer(latest, TOTAL)).isEqualTo("63");
         assertThat(answer(report, TOTAL)).isEqualTo("15");
         latest.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + TOTAL);
         change(
@@ -79,7 +84,9 @@ class PartitionsTest {
             "30");
         assertThat(answer(latest, TOTAL)).isEqualTo("62");
         assertThat(answer(latest, "TABLE total")).isEqualTo("62");
-        change(replication, "UPDATE rest SET amount = 32", "62");
+        assertThat(refusal(replica, AS_OF + TOTAL)).isEqualTo("55000");
+        change(
+            replication, "UPDATE rest SET amount = 32; SELECT tidemark_cutoff.drop('whole')", "62");
         assertThat(answer(report, TOTAL)).isEqualTo("15");
         assertThat(answer(report, "FETCH running")).isEqualTo("15");
       }

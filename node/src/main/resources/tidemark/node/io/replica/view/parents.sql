@@ -133,19 +133,22 @@ BEGIN
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark_data.departed_rows TO PUBLIC;
 
--- Their qualified names. Null if one is gone, or the rows have been rewritten, or have got row security.
+-- Their qualified names. Null if one is gone, or the rows have been rewritten, or have got row security. Storage that is
+-- no longer a table's keeps no tags' ranges for a cut-off.
 CREATE FUNCTION tidemark_data.departed_columns(storage jsonb) RETURNS text[] LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 DECLARE
-  versions oid := storage ->> 'versions';
+  id oid := storage ->> 'versions';
 BEGIN
   IF EXISTS (SELECT FROM jsonb_each_text(storage -> 'files') WHERE pg_relation_filenode(key::oid) IS DISTINCT FROM value::oid)
-    OR versions::regclass::text !~ '^"?tidemark_(data|retired_\w+)"?[.]"?versions_' OR tidemark.has_trusted_owner(versions) IS NOT TRUE
-    OR EXISTS (SELECT FROM pg_policy WHERE polrelid = versions) THEN
+    OR id::regclass::text !~ '^"?tidemark_(data|retired_\w+)"?[.]"?versions_' OR tidemark.has_trusted_owner(id) IS NOT TRUE
+    OR EXISTS (SELECT FROM pg_policy WHERE polrelid = id)
+    OR current_setting('tidemark.as_of', true) <> '' AND (
+      id::regclass::text ~ '^"?tidemark_retired' OR id IN (SELECT versions FROM tidemark_data.retiring)) THEN
     RETURN NULL;
   END IF;
   RETURN (
     SELECT array_agg(identity ORDER BY place)
     FROM jsonb_array_elements(storage -> 'columns') WITH ORDINALITY each(number, place),
-      pg_identify_object('pg_class'::regclass, versions, number::int4)
-    HAVING bool_and(has_column_privilege(versions, number::int2, 'SELECT') IS NOT NULL));
+      pg_identify_object('pg_class'::regclass, id, number::int4)
+    HAVING bool_and(has_column_privilege(id, number::int2, 'SELECT') IS NOT NULL));
 END $$;
