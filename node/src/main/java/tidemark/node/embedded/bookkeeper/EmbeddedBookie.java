@@ -125,6 +125,7 @@ public final class EmbeddedBookie {
   public void start(byte[] masterKey) throws Exception {
     for (Journal journal : bookie.getJournals()) {
       JournalKeys.repair(journal, masterKey);
+      JournalGroupWait.shorten(journal);
     }
     bookie.start();
     check();

@@ -226,10 +226,7 @@ public final class QueueServer {
     settings.setNumHighPriorityWorkerThreads(2);
 
     settings.setJournalDirName(folder.resolve("journal").toString());
-    settings
-        .setJournalSyncData(true)
-        .setJournalFlushWhenQueueEmpty(true)
-        .setJournalMaxGroupWaitMSec(1);
+    settings.setJournalSyncData(true).setJournalFlushWhenQueueEmpty(false); // See JournalGroupWait.
     int fileMegabytes = fileMegabytes(folder);
     settings.setMaxJournalSizeMB(fileMegabytes).setMaxBackupJournals(0);
     settings.setProperty("journalPreAllocSizeMB", Math.max(1, fileMegabytes / 4));
