@@ -66,3 +66,4 @@ A node polls no database for it. The fence ends its roles as a promotion always 
 - To take the installation out of the stop, its event triggers were first made disabled, and enabled later. Capture rightly took that for a time without reports, and resynced all 500 tables. One open transaction
   beside the conversion did not work either: the promotion ended its session. So the installation stays in the stop.
 - The schema was expected to come back by itself. A stored generated column came back as a plain one with a trigger, and on 18 a partition's NOT NULL under another name. `complete.sql` puts both right.
+- The seal covered only tables. A session that overrode read-only could call `nextval` on the old source, and get a value that the new primary gave too. The scenario now has such a client.

@@ -1,6 +1,7 @@
 package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Commands.json;
 import static tidemark.it.fixture.Replication.eventually;
@@ -141,7 +142,7 @@ class SwitchoverTest {
           assertThat(valueAs("teller", replica, "SELECT count(*) FROM orders")).isEqualTo("3");
         }
         assertThat(risk.rows(FILES)).isEqualTo(files).hasSize(1);
-        assertThat(risk.value("TABLE mine")).isEqualTo("11");
+        assertThat(rowsOnceOpen(risk, "TABLE mine")).containsExactly("11");
         assertThat(valueAs("analyst", risk, "TABLE rates")).isEqualTo("5");
 
         second.execute(
@@ -176,11 +177,20 @@ class SwitchoverTest {
   private static void assertFollows(Database replica, Database primary, String query) {
     Lsn end = Lsn.parse(primary.value("SELECT pg_logical_emit_message(true, 'test', '')"));
     eventually(
-        () -> {
-          assertThat(refusal(replica, "CALL tidemark.wait_for_lsn('" + end + "', '1 s')"))
-              .isEmpty();
-          assertThat(refusal(replica, query)).isEmpty(); // A table may be being copied.
-        });
-    assertThat(replica.rows(query)).isEqualTo(primary.rows(query));
+        () ->
+            assertThat(refusal(replica, "CALL tidemark.wait_for_lsn('" + end + "', '1 s')"))
+                .isEmpty());
+    assertThat(rowsOnceOpen(replica, query)).isEqualTo(primary.rows(query));
+  }
+
+  /** The first answer counts. Until then a table may be being copied. */
+  private static List<String> rowsOnceOpen(Database replica, String query) {
+    return await()
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .atMost(Replication.TIMEOUT)
+        .ignoreExceptionsMatching(
+            e -> e.getCause() instanceof SQLException cause && "40001".equals(cause.getSQLState()))
+        .until(() -> replica.rows(query), rows -> true);
   }
 }

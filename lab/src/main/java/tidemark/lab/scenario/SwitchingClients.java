@@ -31,6 +31,8 @@ import tidemark.lab.rig.Wait;
 final class SwitchingClients implements AutoCloseable {
   static final String TICKETS = "CREATE TABLE tickets (id bigserial PRIMARY KEY)";
 
+  private static final String TICKET = "INSERT INTO tickets DEFAULT VALUES RETURNING id";
+  private static final String BARE_TICKET = "SELECT nextval('tickets_id_seq')";
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final int MOST_IN_ONE_CALL = 16;
 
@@ -52,6 +54,7 @@ final class SwitchingClients implements AutoCloseable {
   private final List<Database> databases;
   private final List<Thread> threads = new ArrayList<>();
   private final Set<Long> tickets = ConcurrentHashMap.newKeySet();
+  private final Set<Long> values = ConcurrentHashMap.newKeySet();
   private final BitSet entries = new BitSet();
   private final Set<String> violations = ConcurrentHashMap.newKeySet();
   private final Map<String, AtomicLong> longestWaitNanos = new LinkedHashMap<>();
@@ -92,7 +95,8 @@ final class SwitchingClients implements AutoCloseable {
     startTimed("with two hosts in its URI", this::toThePrimary);
     for (Database database : databases) {
       // It stays with one server, and overrides the default of read-only.
-      keep(database::connect, connection -> drawTicket(connection, "BEGIN READ WRITE"));
+      keep(database::connect, connection -> draw(connection, "BEGIN READ WRITE", TICKET));
+      keep(database::connect, connection -> draw(connection, "BEGIN READ WRITE", BARE_TICKET));
       keep(database::connect, this::audit);
     }
   }
@@ -111,7 +115,7 @@ final class SwitchingClients implements AutoCloseable {
     keep(
         login,
         connection -> {
-          drawTicket(connection, "BEGIN");
+          draw(connection, "BEGIN", TICKET);
           long now = System.nanoTime();
           longest.accumulateAndGet(now - last.get(), Math::max);
           last.set(now);
@@ -128,15 +132,18 @@ final class SwitchingClients implements AutoCloseable {
             .formatted(hosts, databases.get(0).name()));
   }
 
-  private void drawTicket(Connection connection, String begin) throws SQLException {
+  private void draw(Connection connection, String begin, String query) throws SQLException {
     Wait.sleep(PAUSE);
     try (Statement statement = connection.createStatement()) {
       statement.execute(begin);
-      ResultSet drawn = statement.executeQuery("INSERT INTO tickets DEFAULT VALUES RETURNING id");
+      ResultSet drawn = statement.executeQuery(query);
       drawn.next();
       long id = drawn.getLong(1);
       statement.execute("COMMIT");
-      if (!tickets.add(id)) {
+      if (query.equals(TICKET)) {
+        tickets.add(id);
+      }
+      if (!values.add(id)) {
         violations.add("the sequence gave " + id + " twice");
       }
     } catch (SQLException e) {

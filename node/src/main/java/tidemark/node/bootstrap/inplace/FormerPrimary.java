@@ -83,10 +83,12 @@ final class FormerPrimary {
                         .formatted(Integer.toUnsignedString(each.getKey()), each.getValue().id()))
             .toList());
     dropTheRest();
+    session.execute("SELECT tidemark_switchover.restore_sequences()");
     takeOverTypesAndSchemas();
     if (!config.accepted().has(Accepted.Kind.WITHOUT, Accepted.LARGE_OBJECTS)) {
       while (session.number(
-              "SELECT count(lo_unlink(oid)) FROM (TABLE pg_largeobject_metadata LIMIT 100) some_objects")
+              "SELECT count(lo_unlink(oid)) FROM (SELECT oid FROM pg_largeobject_metadata"
+                  + " JOIN tidemark_switchover.large_objects ON id = oid LIMIT 100) some_objects")
           > 0) {}
     }
   }

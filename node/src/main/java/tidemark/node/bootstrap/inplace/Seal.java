@@ -80,6 +80,8 @@ public record Seal(DatabaseUri uri) {
       workspace.install();
       workspace.runInOrder(
           Sql.template(Seal.class, "unsealed.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
+      session.execute(
+          Sql.template(Seal.class, "seal-sequences.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
       workspace.flush();
       return new Sealed(
           end,

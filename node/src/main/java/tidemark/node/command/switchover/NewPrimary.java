@@ -31,6 +31,7 @@ import tidemark.node.bootstrap.inplace.Workspace;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.command.promote.PromotionReport;
 import tidemark.node.command.verify.VerifyReport;
+import tidemark.node.io.replica.AdvisoryLocks;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.SwitchoverRecord;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -93,7 +94,12 @@ final class NewPrimary {
   /** Keeps other switchovers out, and waits until a killed one can no longer commit its fence. */
   void lock() throws SQLException, InterruptedException {
     await(
-        session, "another switchover is running on " + uri, "SELECT pg_try_advisory_lock(?)", LOCK);
+        session,
+        "another switchover is running on " + uri,
+        "SELECT pg_try_advisory_lock(key) OR NOT "
+            + AdvisoryLocks.heldByInstaller("key")
+            + " FROM CAST(? AS int8) key",
+        LOCK);
     awaitNoPromotion(session, uri);
     record = SwitchoverRecord.on(session);
   }

@@ -24,3 +24,17 @@ BEGIN
     EXECUTE statement;
   END LOOP;
 END $$;
+
+-- What the old source had when it was sealed; see seal-sequences.sql.
+CREATE TABLE IF NOT EXISTS tidemark_switchover.sequences (id oid PRIMARY KEY, last_value int8, is_called bool, cycles bool);
+CREATE TABLE IF NOT EXISTS tidemark_switchover.large_objects (id oid PRIMARY KEY);
+
+-- Puts the sequences that are still there back where they were.
+CREATE OR REPLACE FUNCTION tidemark_switchover.restore_sequences() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM setval(id, last_value, is_called) FROM tidemark_switchover.sequences JOIN pg_sequence ON seqrelid = id;
+  PERFORM tidemark_switchover.run(ARRAY(
+    SELECT format('ALTER SEQUENCE %s CYCLE', id::regclass)
+    FROM tidemark_switchover.sequences JOIN pg_sequence ON seqrelid = id WHERE cycles));
+  DELETE FROM tidemark_switchover.sequences;
+END $$;

@@ -44,6 +44,10 @@ FROM (
         WHERE inhrelid IN (TABLE staying) AND inhparent IN (TABLE replicated)
           OR inhrelid IN (TABLE replicated) AND inhparent NOT IN (TABLE replicated)
         UNION ALL
+        SELECT 'sequence ' || refobjid::regclass FROM pg_attrdef d JOIN pg_depend ON (classid, objid) = (d.tableoid, d.oid)
+        WHERE refclassid = 'pg_class'::regclass GROUP BY refobjid
+        HAVING bool_or(adrelid IN (TABLE staying)) AND bool_or(adrelid IN (TABLE replicated))
+        UNION ALL
         SELECT 'view ' || view::regclass FROM reads GROUP BY view
         HAVING bool_or(relation IN (TABLE staying)) AND bool_or(relation <> view AND relation NOT IN (TABLE staying))
         UNION ALL
