@@ -17,14 +17,33 @@ From the commit until a reader sees it, on 1,000 idle tables. An ordinary commit
 A roll was four barriers, each with its own stop, because a drop could join no [group](ddl-in-groups.md). That rule protects earlier commits of the group, so a group of one transaction does not need it.
 *Quiet,* on `core`, the worst lag at a roll fell from 1.8 to 1.4 s, and at the first migration from 1.5 to 1.0 s. That step also brought writing before the gate, and loading the JSON readers beforehand.
 
-What is left, largest first:
+### Under load
+[`under-load.sh`](experiments/ddl-cost/under-load.sh) times each step on `core`. *Quiet,* in ms, before the two changes below:
 
-| Cost | Seen as | Remedy, not built |
+| | First `ADD COLUMN` | First midnight | Second midnight |
+|---|---|---|---|
+| Capture's look, and its record in ZooKeeper | 120 | 70 | 50 to 80 |
+| The change itself, while all channels wait | 294 | 175, 160, 109 | 90, 120, 105 |
+| Planning again between two rolls | | 45 | 45 to 70 |
+| The first batches afterwards | 130 to 330 | 120 to 150 | 120 to 140 |
+| **The worst lag** | **983** | **995** | **729** |
+
+Midnight is three transactions, and each stops the channels. About a third of the worst lag is catching up.
+
+| Change | Gain |
+|---|---|
+| A dropped table's storage stays in place until the sweep drops it. `CREATE SCHEMA` and `DROP SCHEMA` had reset every plan of every session, four times at midnight | ROLLGAIN |
+| Fewer passes over all tables. That code runs too seldom to be compiled | Not timed by itself; it was about 10 of a change's 25 ms of Java |
+
+**The limit.** The consistent LSN cannot pass a commit until its DDL is made, whether or not the channels stop. A roll is about 130 statements on the replica, none above 4 ms: three tables, four indexes, a type and two views,
+with their checks. With capture's part that is 110 to 140 ms on idle tables, and the source itself needs 30. For a p99 of 50 ms, `core`'s four changes in 30 s could keep the lag above that for 0.3 s in all,
+catching up included. That is out of reach while a table on the replica is that many objects.
+
+| What is left | Seen as | Remedy, not built |
 |---|---|---|
-| **Code that runs for the first time** | 600 classes and lambdas are loaded during the first `ADD COLUMN`. It costs about 1 s under load, and a later one 0.1 to 0.25 s | An archive of classes from a training run with DDL. A rehearsal in a transaction that is rolled back would take locks, and fire users' event triggers |
-| **A schema for each retired table** | `CREATE SCHEMA`, and `DROP SCHEMA` a second later, reset every plan in every session. Workers then plan for 50 to 100 ms between two rolls | Keep a few empty schemas, and put the LSN into a comment. Eight queries read it from the name |
+| Code that runs for the first time | The first roll after a start takes 400 to 540 ms on idle tables | An AOT cache, below. A rehearsal in a transaction that is rolled back would take locks, and fire users' event triggers |
 | Capture's full look after DDL | 12 ms on 500 tables, 23 on 1,000 | The physical decoder knows what was altered |
-| About 100 small statements, and a new `Catalog` for each barrier | 60 to 80 ms | Fewer round trips |
+| Shards, and tables that get new storage, still take a schema | As above | |
 
 An index is now built while the channels wait only on a table of up to 1 MB, where that was 8 MB. Its gain was not timed.
 
@@ -37,9 +56,22 @@ An index is now built while the channels wait only on a table of up to 1 MB, whe
 
 If a script fails beside the others, the rest run one by one, so a race cannot close a table. A restart takes 5.4 to 5.8 s, most of it in loading classes.
 
+[`archives.sh`](experiments/ddl-cost/archives.sh) compares the JVM's archives, on 500 idle tables. *Quiet,* one run each:
+
+| | Restart of `run`, s | First roll, ms |
+|---|---|---|
+| None | 5.6 | 537 |
+| Classes, from a list | 4.6 | 491 |
+| The same, linked | 4.5 | 449 |
+| An AOT cache, which needs Java 25 | 3.9 | 317 |
+
+None is made by default. An archive fits one build of Java, so it cannot be shipped, and a useful one comes only from a run against two databases. The bench could make one, but would then measure what users do not get.
+[Operators can](../docs/deploying.md).
+
 | Tried for a restart or a drain | Result |
 |---|---|
 | An archive of classes (`-XX:+AutoCreateSharedArchive`) | 4.0 and 4.3 s. Not kept: the first stop takes 4 s longer, and an early exit leaves a poor archive for good |
+| Building only the command that is asked for, and not all 25 | Kept. Every command takes 0.5 s less of the processor: `status --version` 0.8 s for 1.3 |
 | Loading Bouncy Castle in the background | Kept. The queues waited 0.6 s for it; not timed afterwards |
 | `-XDstringConcat=inline` | Nothing beyond the noise |
 | `-XX:InlineSmallCode=600 -XX:FreqInlineSize=100`, *quiet* | Capture took 0.6 cores less, but `bank` drained at 497,000 rows/s for 538,000, and `core` at 188,000 for 213,000. Not kept |
@@ -51,3 +83,4 @@ into a table that has its indexes, where the inserts took 35 µs a row. A wider 
 ## Wrong guesses
 - We suspected the event trigger of the source's slow commits on `core`. Their p99 fell from 0.5 to 4 s to under 0.1 s in most runs, with the trigger unchanged, once the replica stopped taking the shared cores.
 - We took the barriers' SQL for most of a schema change's time. For the first one it is a small part.
+- We took loading classes for most of a restart. With all of them archived, 70% of it is left.

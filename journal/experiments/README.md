@@ -25,3 +25,4 @@ all channels apply as one batch.
 [`walsender`](walsender/README.md) has the ways of [reading a walsender](../reading-the-walsender.md), two at once among them.
 [`attempts`](attempts) has fixes for [open bugs](../bugs/README.md) that were built and not kept.
 [`early-writes`](early-writes/view-cost.sql) times what [hiding tags](../early-writes.md) costs a reader.
+[`comparison`](comparison/run.py) prints a bench as one line for each replicator.
