@@ -13,3 +13,8 @@ SELECT $$CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETU
 SELECT format('CREATE TRIGGER touch BEFORE UPDATE ON t%s FOR EACH ROW EXECUTE FUNCTION touch()', i) FROM generate_series(4, :n, 4) i \gexec
 SELECT format('CREATE VIEW v%s AS SELECT id, amount FROM t%1$s; ALTER VIEW v%1$s OWNER TO app; GRANT SELECT ON v%1$s TO clerk', i)
 FROM generate_series(10, :n, 10) i WHERE :app \gexec
+-- :days partitions of 5,000 rows.
+CREATE TABLE postings (id bigint, day date, amount numeric NOT NULL, note text, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE INDEX ON postings (amount);
+SELECT format('CREATE TABLE p%s PARTITION OF postings FOR VALUES FROM (%L) TO (%L); INSERT INTO p%1$s SELECT i, %2$L, i, md5('''') FROM generate_series(1, 5000) i',
+  i, date '2024-01-01' + i, date '2024-01-02' + i) FROM generate_series(1, :days) i \gexec

@@ -69,7 +69,7 @@ def main(kind: str, options: list[str]) -> None:
             folder = query(source, "SHOW data_directory")
             bench.send_signal(signal.SIGSTOP)
             os.kill(int(Path(folder, "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
-        promote(bench, [data_dir, *(["--source-lost"] if kind == "lost" else [])])
+        promote(bench, [data_dir, "--source-lost" if kind == "lost" else "--accept=without:publication bank_truth"])
     finally:
         bench.terminate()
         bench.send_signal(signal.SIGCONT)
