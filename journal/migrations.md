@@ -70,6 +70,8 @@ real values for that, but only of the features that it uses.
 Format 6 also has `tidemark_data.witnesses` on a head, and the znodes `/demotions`, `/response-times` and `/caught-up`. They start empty, and need no step. Nor do the files and
 sequences of [the disks' heartbeats](two-of-three.md), which are made on first use. So the first start after the upgrade still needs all three nodes.
 
+`tidemark.promotion_step` has three more columns in format 6. No upgrade touches a promoted database, so `promote` adds them when it is run there again.
+
 The message `OpenSeveral` is new in format 6, and needs no step: a single table is still reopened by `Open`.
 
 ## What it costs

@@ -1,6 +1,67 @@
 # A quick promotion
 
 ## The problem
-A planned promotion stopped writes for 53 s on 284 tables and 183 s on 1,008. A standby needs half a second.
+A planned promotion stopped writes for 53 s on 284 tables and 183 s on 1,008. A standby needs half a second. The time went to four things:
+
+- A table has 9 to 20 steps, and each had its own transaction and three round trips, on one session.
+- A step on an ordinary role's object ran in [the sandbox](other-peoples-code.md), which is twenty DDL commands.
+- Each unique index other than the key was built, so the time also grew with the tables' size.
+- The definitions were printed after the stop, and parsed several times by code that had not been compiled yet.
+
+## The floor
+A table needs at least a dozen DDL commands to change from a view over storage into itself, and an application's table twenty. PostgreSQL takes about 0.1 to 0.3 ms for one, and its
+profile is flat: catalog look-ups, locks and cache invalidation. That is 3 to 4 ms for a table: 7 s of one core for 2,000 tables, or a second on eight. The floor does not depend on the rows.
 
 ## Measured
+QUIET
+
+Each change, on four cores of a machine whose load average was 200 to 350, so only the ratios count. These are single runs of PostgreSQL 18 on
+[500 tables of an ordinary role](experiments/promotion/schema.sql), with their sequences, constraints, functions and views. The changes were not timed apart, but each has its own part of the run.
+
+| Change | Part of the run | Before | After |
+|---|---|---|---|
+| All | Writes stopped | 170 s | 17 s |
+| Batches on eight sessions, and no sandbox for harmless statements | Conversion | 141 s | 6.3 s |
+| No sandbox | Session time of 1,000 defaults | 20.1 s | 2.2 s |
+| Unique indexes are marked | 100 indexes, one on a million rows | 6.9 s | 0.2 s |
+| Definitions read before the stop; one query where there was one for each table | From the stop to the first step | 19 s | 10.7 s |
+
+## The choices
+**Nothing is kept ready on the replica,** so readiness costs apply nothing. Three designs would have moved more out of the stop. None was built, so they have no figures:
+
+| Design | Why not |
+|---|---|
+| Keep defaults, checks and triggers on the storage | Apply would evaluate the checks, and each schema change would have to maintain them. The dearest commands, which drop the view and the two hidden columns, would remain |
+| Convert first, and apply the backlog to the finished tables in commit order | The stop would not depend on the tables at all. But that apply is serial, and the replica would be given up while the promotion can still be refused |
+| Keep the views and routines that the replica carries | A view is bound to the tables' views, so its query has to be given again anyway. A routine's owner and grants would have to be reset, which is as much DDL as creating it. And it would already exist while extensions' scripts run as a superuser |
+
+**A schedule, and not a faster list.** Each step says which objects it reads and writes, and `StepSchedule` forms batches that have no object in common. A batch that fails for any
+reason is run again step by step, on one session. So the rules for leaving out and putting off a step exist once. If batches collide on something that they
+do not declare, as when the sandbox lends a role a schema, the rest of that stage runs on one session.
+
+**The sandbox is skipped only on two proofs.** The text must be of a kind that PostgreSQL only parses, with no user's function, operator or constant (`HarmlessText`).
+And the table must have no user's code, which is checked on the replica under a lock, since its new owner can add some between two steps (`run-harmless.sql`).
+
+**A unique index is a flag.** The replica has each of the source's indexes without its uniqueness, and a B-tree is stored alike either way. A superuser sets `indisunique`, where the
+replica is sure to compare the keys as the source does. The promotion then no longer tests the replica for duplicates; `verify` does.
+
+**The plan is rehearsed before the stop,** which compiles the code and fills the server's caches. For 2,000 tables, the planning thread took 0.9 s of CPU the first time and
+0.4 s the second. The dry run is the same rehearsal. The plan is made again after the fence, since it depends on the replica's own objects.
+
+**A large open transaction** is taken back by ranges of pages, on several sessions. Its rows are hidden from every reader, so the ranges need not commit together.
+
+**One stored phase for each server** replaced the flags. `PromotionMachine` gives the remaining actions from those phases. The simulation kills it before and amid each action and
+between any two batches, and compares the steps that are done with a run in order.
+
+## What is still slow
+- **A table with hundreds of partitions** is one transaction on one session, so that no reader finds a parent without a partition. PostgreSQL reads all bounds again for each
+  `ATTACH`. 730 partitions took 10 s on the busy machine, of which attaching was 5.3.
+- **A role that is no superuser** scans each table, and creates other roles' views and routines in the sandbox.
+- **A step that fails** has its batch run singly. Thousands of grants to a missing role are as slow as before.
+
+## Wrong guesses
+- Tidemark's event trigger on grants scans two catalogs, and looked like the cause. It returns at once for our own sessions.
+- Moving a view aside looked cheap. Each of its three commands parses the view's query again, and with the drop that was a quarter of the conversion. A view that nothing uses is now dropped at once.
+- A batch began its transaction through a session's guard, and a session commits a guard that says `BEGIN`. All small tests passed, since the driver's pipeline is one transaction too. It is
+  one only up to a few hundred statements: with 730 partitions, a batch that was ended had committed half of a step. A test now compares the transaction of a step with that of its record.
+- The promotion was expected to shrink. The state machine removed little, since the bulk is checks and steps, and the schedule, the shortcuts and the dry run are new.

@@ -36,11 +36,14 @@ record StoredSteps(Session session) {
 
   /** An older release's steps do not say what they touch, and so are run in their order. */
   void upgrade() throws SQLException {
-    session.execute(
-        """
-        BEGIN READ WRITE; ALTER TABLE tidemark.promotion_step ADD IF NOT EXISTS stage int NOT NULL DEFAULT 0,
-          ADD IF NOT EXISTS reads int4[] NOT NULL DEFAULT '{}', ADD IF NOT EXISTS writes int4[] NOT NULL DEFAULT '{0}'; COMMIT
-        """);
+    if (!session.queryBoolean(
+        "SELECT true FROM pg_attribute WHERE attrelid = 'tidemark.promotion_step'::regclass AND attname = 'stage'")) {
+      session.execute(
+          """
+          ALTER TABLE tidemark.promotion_step ADD stage int NOT NULL DEFAULT 0,
+            ADD reads int4[] NOT NULL DEFAULT '{}', ADD writes int4[] NOT NULL DEFAULT '{0}'
+          """);
+    }
   }
 
   boolean hasUnfinished(ConversionPhase phase, boolean onlyUntried) throws SQLException {

@@ -87,7 +87,7 @@ public final class ConversionPlanner {
       throws SQLException {
     ConversionSteps steps = new ConversionSteps(definitions);
     new ConversionPlanner(session, definitions.outline(), steps).plan(Optional.empty());
-    Json.write(steps.rows());
+    Json.write(steps.rows()); // Storing them does this too.
     return steps;
   }
 

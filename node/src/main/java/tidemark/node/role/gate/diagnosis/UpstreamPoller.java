@@ -120,12 +120,16 @@ public final class UpstreamPoller {
   }
 
   private void keepCheckingReadiness() throws InterruptedException {
-    while (true) {
-      Thread.sleep(READINESS_POLL_MILLIS);
+    for (long rest = READINESS_POLL_MILLIS; ; ) {
+      Thread.sleep(rest);
+      long started = System.nanoTime();
       promotionWarnings =
           PromotionReadiness.warnings(config).stream()
               .map(problem -> problem.message() + " (see \"tidemark check\")")
               .toList();
+      // A large schema is checked less often.
+      long worked = Duration.ofNanos(System.nanoTime() - started).toMillis();
+      rest = READINESS_POLL_MILLIS + Math.min(100 * worked, 2 * READINESS_POLL_MILLIS);
     }
   }
 
