@@ -138,7 +138,7 @@ def a_clone_with_its_data_directory_passes_for_the_original(rig):
     rig.clone.restore(rig.replica.backup())
     rig.kill()
     (original,) = rig.source.sql(slots)
-    if not eventually(lambda: not rig.source.sql(f"{slots} AND active"), 120):
+    if not eventually(lambda: not rig.source.sql(f"{slots} AND active") and not rig.source.sql("TABLE pg_stat_replication"), 120):
         raise TimeoutError("the slot is still being read")
     rig.configure("replica={clone}")
     rig.start()

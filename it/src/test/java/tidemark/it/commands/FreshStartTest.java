@@ -180,7 +180,7 @@ class FreshStartTest {
       String slot = source.value(SLOTS);
       replication.run().kill();
       PathUtils.delete(replication.cluster().dataFolder("run"));
-      eventually(() -> assertThat(source.rows(SLOTS + " AND active")).isEmpty());
+      Replication.awaitUnreadSlot(source);
       Database moved = server.createDatabase("moved");
       replication.cluster().set("replica", moved.uri());
       source.execute("INSERT INTO t VALUES (2)");

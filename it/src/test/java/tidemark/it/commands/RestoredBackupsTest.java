@@ -90,7 +90,7 @@ class RestoredBackupsTest {
       String slot = source.value(SLOTS);
       original.run().stop();
       server.database("postgres").execute("CREATE DATABASE restored TEMPLATE copy");
-      eventually(() -> assertThat(source.rows(SLOTS + " AND active")).isEmpty());
+      Replication.awaitUnreadSlot(source);
       Database restored = server.database("restored");
       try (Replication second = Replication.between(source, restored)) {
         String refusal = "slot %s may be needed by another Tidemark".formatted(slot);

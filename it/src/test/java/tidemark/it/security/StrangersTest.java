@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.it.fixture.Replication;
 import tidemark.lab.StartsEarly;
 import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
@@ -205,14 +206,7 @@ class StrangersTest {
     assertThat(early.awaitExit(TIMEOUT)).isOne();
     assertThat(early.log()).contains("Tidemark is running");
     cluster.nodes().forEach(ChildProcess::kill);
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                source
-                    .rows(
-                        "SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark capture'")
-                    .isEmpty());
+    Replication.awaitUnreadSlot(source);
     ChildProcess destroy = cluster.command("destroy", "--yes");
     assertThat(destroy.awaitExit(TIMEOUT)).as(destroy::log).isZero();
     assertThat(source.rows("TABLE pg_event_trigger")).isEmpty();
