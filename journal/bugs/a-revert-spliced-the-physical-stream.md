@@ -23,4 +23,7 @@ A second reading cannot be spliced in the same way. It is asked for after its WA
 
 **Cost.** One more walsender, and live WAL crosses the network twice. The note trails the commits by about 4 ms more. With `log_replication_commands`, each reading is a line in the source's log, so there is then one a second.
 
+**What went wrong at first.** PostgreSQL's walsender leaves a WAL file open at each `START_REPLICATION`, and ours ran out of 20,000 descriptors in two minutes. No test was that long.
+It is now replaced after 500 readings or 128 MB, which under load is a new connection every two seconds (`PhysicalDecodingTest.theWalsenderOfTheSecondReadingIsReplaced`).
+
 **Test.** `PhysicalDecodingTest.aStreamThatIsSplicedFromTwoHistoriesStopsIt`, also with a kill before the second reading. Its proxy delivers the lost bytes. It reverts no machine.

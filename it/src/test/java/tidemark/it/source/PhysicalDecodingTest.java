@@ -172,6 +172,32 @@ class PhysicalDecodingTest {
     }
   }
 
+  /** It leaves a WAL file open with each reading, until it exits. */
+  @SideBySide
+  @Test
+  void theWalsenderOfTheSecondReadingIsReplaced() {
+    String secondReader =
+        "SELECT pid FROM pg_stat_replication WHERE application_name ^@ 'tidemark reread'";
+    try (Postgres server = Servers.small(Version.DEFAULT);
+        Replication replication =
+            start(createSource(server, "CREATE TABLE t (k serial PRIMARY KEY)"))) {
+      Database source = replication.source();
+      awaitPhysical(replication);
+      String reader = source.value(PHYSICAL_READER);
+      List<String> first = source.rows(secondReader);
+      for (int segment = 0; segment < 10; segment++) {
+        source.execute("INSERT INTO t DEFAULT VALUES", "SELECT pg_switch_wal()");
+      }
+
+      eventually(
+          () ->
+              assertThat(source.rows(secondReader)).hasSize(1).doesNotContainAnyElementsOf(first));
+      replication.assertSameAfter("INSERT INTO t DEFAULT VALUES");
+      awaitTheSlot(replication);
+      assertThat(source.rows(PHYSICAL_READER)).containsExactly(reader);
+    }
+  }
+
   /** Commits that follow each other closely go on without a look at the sequences. */
   @SideBySide
   @ParameterizedTest

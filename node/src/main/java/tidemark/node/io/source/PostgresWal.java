@@ -311,20 +311,20 @@ final class PostgresWal implements Source.Wal {
     }
 
     @Override
-    public Session open(Scope owner, String purpose) throws SQLException {
+    public synchronized Session open(Scope owner, String purpose) throws SQLException {
       Session opened = openSame(owner, purpose);
       checkSession.ping();
       return opened;
     }
 
     @Override
-    public Session openReplication(Scope owner) throws SQLException {
+    public synchronized Session openReplication(Scope owner) throws SQLException {
       SourceObjects.terminateEarlierPhysicalWalsenders(checkSession, slot.name());
       return openWalsender(owner, SourceObjects.physicalReader(slot.name()));
     }
 
     @Override
-    public Session openSecondReading(Scope owner) throws SQLException {
+    public synchronized Session openSecondReading(Scope owner) throws SQLException {
       SourceObjects.terminateEarlierPhysicalWalsenders(checkSession, slot.name());
       return openWalsender(owner, SourceObjects.secondReader(slot.name()));
     }
@@ -340,7 +340,7 @@ final class PostgresWal implements Source.Wal {
     }
 
     @Override
-    public PgOutputStream logicalStream(Scope owner, Lsn from) throws SQLException {
+    public synchronized PgOutputStream logicalStream(Scope owner, Lsn from) throws SQLException {
       PgOutputStream stream = startLogical(owner, checkSession, from);
       SlotProblems.checkNotAhead(PostgresSource.released(checkSession, slot), from);
       return stream;

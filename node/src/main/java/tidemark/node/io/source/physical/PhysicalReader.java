@@ -176,7 +176,7 @@ final class PhysicalReader {
     if (!resumed) {
       readCatalogs();
     }
-    SecondReading second = new SecondReading(access.openSecondReading(scope));
+    SecondReading second = new SecondReading(scope, access);
     secondReading = Optional.of(second);
     scope.spawn("second reading", second::run);
     XidSnapshot ended = XidSnapshot.parse(session.text("SELECT pg_current_snapshot()::text"));

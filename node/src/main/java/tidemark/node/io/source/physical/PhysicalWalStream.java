@@ -64,6 +64,11 @@ final class PhysicalWalStream {
     copy.endCopy();
   }
 
+  /** For one that has been stopped. The source would log a connection that is just dropped. */
+  void logOut() throws SQLException {
+    session.connection().close();
+  }
+
   /** Waits for the next message. Empty if it is a keepalive. */
   Optional<Piece> next() throws SQLException {
     OptionalInt next = in.nextLength();

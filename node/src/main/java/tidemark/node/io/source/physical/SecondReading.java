@@ -5,8 +5,11 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SlotAccess;
 
 /**
  * Streams the WAL once more, a few milliseconds behind the decoder, and compares checksums. A
@@ -21,7 +24,7 @@ final class SecondReading {
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** With {@code log_replication_commands}, each reading is a line in the source's log. */
-  private static final long LOGGED_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SPARING_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Behind a backlog, the source sends more than is wanted until it hears that a reading ends. */
   private static final int PAUSE_FACTOR = 4;
@@ -29,10 +32,24 @@ final class SecondReading {
   /** So much ends a pause. At twice as much the decoder waits, which bounds the unnoted commits. */
   private static final long LARGE_BYTES = 16 << 20;
 
+  /**
+   * A walsender leaves a WAL file open each time that it is started again, until it exits. That
+   * uses up its descriptors, and keeps removed files on the disk. So it is replaced after so many
+   * readings, or so much WAL.
+   */
+  private static final int USUAL_READINGS = 500;
+
+  private static final long USUAL_BYTES = 128 << 20;
+
+  /**
+   * While the source refuses another connection. A process may have 1,024 descriptors by default.
+   */
+  private static final int MOST_READINGS = 900;
+
   private record Stretch(long from, long to, long checksum) {}
 
-  private final PhysicalWalStream wal;
-  private final boolean isLogged;
+  private final Scope scope;
+  private final SlotAccess access;
 
   /** Not CRC32C, since the WAL's records have that inside them. */
   private final CRC32 first = new CRC32();
@@ -42,16 +59,40 @@ final class SecondReading {
   private volatile Lsn confirmed;
   private volatile Optional<SQLException> failure = Optional.empty();
 
+  // Of the present connection, and for its own thread.
+  private Scope connection = new Scope();
+  private PhysicalWalStream wal;
+  private boolean isLogged;
+  private int readings;
+  private long bytes;
+
   /**
    * Has to come before the decoder's stream is started. WAL that was flushed by then needs no
    * second reading: a snapshot that lacks it lacks that stream too.
    */
-  SecondReading(Session session) throws SQLException {
-    wal = new PhysicalWalStream(session);
-    isLogged = session.queryBoolean("SELECT current_setting('log_replication_commands')::bool");
-    confirmed = session.lsn("SELECT pg_current_wal_flush_lsn()::text");
+  SecondReading(Scope scope, SlotAccess access) throws SQLException {
+    this.scope = scope;
+    this.access = access;
+    confirmed = connect().lsn("SELECT pg_current_wal_flush_lsn()::text");
     firstFrom = confirmed.bits();
     firstUpTo = firstFrom;
+  }
+
+  /** Changes nothing if it fails. */
+  private Session connect() throws SQLException {
+    Scope next = scope.own(new Scope());
+    try {
+      Session session = access.openSecondReading(next);
+      isLogged = session.queryBoolean("SELECT current_setting('log_replication_commands')::bool");
+      wal = new PhysicalWalStream(session);
+      connection = next;
+      readings = 0;
+      bytes = 0;
+      return session;
+    } catch (SQLException e) {
+      scope.release(next);
+      throw e;
+    }
   }
 
   /** Takes each piece of the decoder's stream, before anything is made of it. */
@@ -105,10 +146,32 @@ final class SecondReading {
         wal.stop();
         long now = System.nanoTime();
         long pause = Math.min(LONGEST_PAUSE_NANOS, PAUSE_FACTOR * (now - began));
-        dueNanos = now + Math.max(isLogged ? LOGGED_PAUSE_NANOS : SHORTEST_PAUSE_NANOS, pause);
+        readings++;
+        bytes += stretch.to() - stretch.from();
+        boolean isSparing = !reconnectIfDue() || isLogged;
+        dueNanos = now + Math.max(isSparing ? SPARING_PAUSE_NANOS : SHORTEST_PAUSE_NANOS, pause);
       }
-    } catch (SQLException e) {
+    } catch (SQLException | ProblemException e) {
       failure = Optional.of(new SQLException(e.getMessage(), "08006", e));
+    }
+  }
+
+  /** Returns false if the source refuses that for now, as after a change of password. */
+  private boolean reconnectIfDue() throws SQLException {
+    try {
+      if (readings >= USUAL_READINGS || bytes >= USUAL_BYTES) {
+        Scope last = connection;
+        PhysicalWalStream lastWal = wal;
+        connect();
+        lastWal.logOut();
+        scope.release(last);
+      }
+      return true;
+    } catch (SQLException e) {
+      if (readings >= MOST_READINGS) {
+        throw e;
+      }
+      return false;
     }
   }
 
