@@ -8,6 +8,8 @@ import static tidemark.it.fixture.Replication.refusal;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 
@@ -67,7 +69,8 @@ class QuickPromotionTest {
 
           replica.execute("DROP SEQUENCE tickets", TRAP.formatted(currentTable(replica, "t2")));
           assertThat(finish(cluster.command("promote", "--dry-run", "--json"), 0))
-              .contains("\"problems\":[]", "\"left_out\":[]");
+              .contains("\"problems\":[]", "\"left_out\":[]")
+              .doesNotContain("replica's own");
           List<String> files = replica.rows(INDEX_FILES.formatted(currentTable(replica, "big")));
 
           assertThat(Promotions.promote(cluster).leftOut()).isEmpty();
@@ -88,5 +91,31 @@ class QuickPromotionTest {
           assertThat(replica.rows(transactions)).as("a step commits with its record").hasSize(1);
           Promotions.assertSameSchema(replica, replication.source());
         });
+  }
+
+  @Test
+  void aDryRunForeseesWhatNeedsAnExcludedTable() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE drafts (id int)",
+        "CREATE VIEW v AS TABLE drafts; CREATE VIEW w AS TABLE v; CREATE VIEW fine AS TABLE t");
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster -> cluster.set("exclude", "[\"public.drafts\"]"))) {
+      replication.catchUp();
+
+      String forecast =
+          finish(
+              replication
+                  .cluster()
+                  .command("promote", "--dry-run", "--accept=without:table public.drafts"),
+              1);
+
+      assertThat(forecast)
+          .contains("without:view public.v", "without:view public.w")
+          .doesNotContain("fine");
+    }
   }
 }

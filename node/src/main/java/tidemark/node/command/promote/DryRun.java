@@ -126,6 +126,11 @@ public final class DryRun {
     leftOut.putAll(steps.omissions());
     if (!request.sourceLost()) {
       leftOut.remove(SourceContents.LARGE_OBJECTS);
+      // The checks know only what the definitions alone leave out.
+      Map<String, String> byThePlan = new LinkedHashMap<>(leftOut);
+      byThePlan.keySet().removeAll(definitions.outline().omissions().keySet());
+      Differences.beforeFencing(byThePlan, request.config().orElseThrow().accepted())
+          .ifPresent(problems::add);
     }
     notes.addAll(steps.notes());
     seconds = ConversionTime.estimate(best, steps);

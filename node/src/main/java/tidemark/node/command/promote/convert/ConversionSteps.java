@@ -2,10 +2,12 @@ package tidemark.node.command.promote.convert;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
@@ -126,9 +128,20 @@ public final class ConversionSteps {
   /** What is known beforehand to be left out, each with the reason. */
   public Map<String, String> omissions() {
     Map<String, String> omissions = new LinkedHashMap<>();
-    rows().stream()
-        .filter(row -> row.failure() != null)
-        .forEach(row -> omissions.put(row.subject(), row.failure()));
+    Set<String> lacking = new HashSet<>();
+    for (ConversionStep.Row row : rows()) {
+      // A replicated table does without the types of its columns.
+      boolean lacksTable =
+          row.reads().stream().anyMatch(tables::isLeftOut)
+              && !row.provides().contains(Fact.MADE.of(TableSteps.ALL_ROWS));
+      if (row.failure() != null || lacksTable || !Collections.disjoint(lacking, row.needs())) {
+        omissions.put(
+            row.subject(), Objects.toString(row.failure(), "it needs something that is left out"));
+        row.provides().stream()
+            .filter(fact -> !ConversionStep.lacksOnlyWhilePutOff(fact))
+            .forEach(lacking::add);
+      }
+    }
     return omissions;
   }
 

@@ -241,6 +241,11 @@ public final class PromotedTables {
     return byKind.getOrDefault(kind, List.of()).stream().map(kind::cast).toList();
   }
 
+  /** Whether it is a table of the source's that the promoted database does not get. */
+  boolean isLeftOut(int id) {
+    return leftOut.containsKey(id);
+  }
+
   /** The names of all the source's objects, those of tables that are left out too. */
   public List<Name> names() {
     return definitions.all(Name.class);

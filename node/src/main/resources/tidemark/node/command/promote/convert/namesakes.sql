@@ -39,3 +39,7 @@ FROM (
   JOIN (VALUES ('TABLE', 'regclass', 'relname'), ('TYPE', 'regtype', 'typname'), ('ROUTINE', 'regprocedure', 'proname'))
     naming(word, reference, name_column) USING (word)
 WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (catalog, id) AND deptype = 'e')
+  -- In a rehearsal, what has been carried is yet to be withdrawn.
+  AND id NOT IN (
+    SELECT coalesce(relation::oid, routine::oid, f.type::oid, 0) FROM tidemark_data.followed f
+    WHERE to_regclass('tidemark.promotion') IS NULL)
