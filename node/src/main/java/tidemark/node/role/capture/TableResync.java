@@ -39,7 +39,7 @@ final class TableResync {
 
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(20);
 
-  /** How long a table whose rows are sent waits for the rest of its group. */
+  /** How long a table whose rows are sent waits for the rest of its group, if readers can tell. */
   private static final Duration WAIT_FOR_GROUP = Duration.ofSeconds(2);
 
   private static final TableResyncSource.Storage NO_STORAGE = new TableResyncSource.Storage(0, "");
@@ -243,8 +243,9 @@ final class TableResync {
 
   /** Each commit that reopens tables stops all workers, so a group's tables try to share one. */
   boolean awaitsItsGroup() {
-    return resyncWorker.orElseThrow().reading().contains(transfer.orElseThrow())
-        && System.nanoTime() - sentNanos < WAIT_FOR_GROUP.toNanos();
+    TableResyncWorker worker = resyncWorker.orElseThrow();
+    return worker.reading().contains(transfer.orElseThrow())
+        && (worker.holdsAllSites() || System.nanoTime() - sentNanos < WAIT_FOR_GROUP.toNanos());
   }
 
   Lsn rowsEnd() {

@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.source.Source;
@@ -75,6 +77,14 @@ final class TableResyncWorker {
   /** The group that it is reading; empty if it is free. */
   List<TableTransfer> reading() {
     return reading;
+  }
+
+  /** Whether every site waits for a table that it has yet to send. */
+  boolean holdsAllSites() {
+    Catalog catalog = captureLoop.catalog();
+    return config.sites().stream().allMatch(Site::waitsForClosedTables)
+        && reading.stream()
+            .anyMatch(table -> !table.outcome().isDone() && catalog.holdsSitesFor(table.id()));
   }
 
   /** {@code sparingly} takes one connection, in case the source had no more at the last try. */

@@ -111,6 +111,10 @@ final class TableTransfer {
     return outcome;
   }
 
+  int id() {
+    return table.id();
+  }
+
   long tableBytes() {
     return storage.bytes();
   }
