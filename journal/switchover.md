@@ -42,7 +42,7 @@ The seal runs while the promotion converts the site, so it adds nothing to the s
 ## The new slot
 
 Creating a slot waits for every open transaction of the server, in other databases too. So a temporary slot is made before the stop, and is only advanced and copied during it. A kill before that leaves no slot.
-All tables are published by one statement, where a first start takes a transaction for each.
+One statement publishes 500 tables, where a first start takes a transaction for each.
 
 ## LSNs
 
@@ -58,6 +58,32 @@ A reader's LSN must not go back, and it should be a position in the source's WAL
 
 It is stored as locations (`Direction`), and not as a count of exchanges, so that it gives the same result whether or not the operator has edited the file.
 A node polls no database for it. The fence ends its roles as a promotion always has; it then finds the record, tells the others through ZooKeeper, and starts capture, gate and apply again. ZooKeeper and the bookies stay up.
+
+## Measured
+
+The floor is a standby's half second: close, drain, open. All above that is work for each table, in the promotion and in starting the stream.
+
+Small tables and no load, from 17 to 19, with everything on four cores of a very busy machine. One run each, so compare the parts and not the totals. Seconds:
+
+| Step | 500 tables | 2,000 tables and sequences |
+|---|---|---|
+| prepare | 2.6 | 9.3 |
+| drain | 0.5 | 1.2 |
+| seal, beside the promotion | 0.2 | 0.9 |
+| start stream, with the promotion's conversion | 2.0 | 9.6 |
+| of which: installing; publishing; describing and storing the catalog | | 0.2; 0.5; 0.9 |
+| **Writes stopped** | **2.8** | **12.1** |
+| convert | 9.6 | 29.6 |
+| follow, without `verify` | 3.2 | 5.6 |
+| `verify --rows` | 25 | Not run |
+
+Before the promotion ran in parallel batches and marked its unique indexes, 208 tables at 200 transactions a second stopped writes for 11 to 15 s, and *follow* took 50 s.
+
+What is left to gain:
+
+- `verify` compares one table at a time, at 50 ms each here.
+- Publishing and describing use one session. The pooled publications would allow several.
+- Each foreign key that the promotion validates fires the new event triggers: 180 took 10 s, after writes had opened.
 
 ## Wrong guesses
 

@@ -183,14 +183,19 @@ class SwitchoverTest {
     assertThat(rowsOnceOpen(replica, query)).isEqualTo(primary.rows(query));
   }
 
-  /** The first answer counts. Until then a table may be being copied. */
+  /**
+   * The first answer counts. Until then a table may be being copied, or a site that has just opened
+   * may not know the source's roles.
+   */
   private static List<String> rowsOnceOpen(Database replica, String query) {
     return await()
         .pollInSameThread()
         .dontCatchUncaughtExceptions()
         .atMost(Replication.TIMEOUT)
         .ignoreExceptionsMatching(
-            e -> e.getCause() instanceof SQLException cause && "40001".equals(cause.getSQLState()))
+            e ->
+                e.getCause() instanceof SQLException cause
+                    && cause.getSQLState().matches("40001|42501"))
         .until(() -> replica.rows(query), rows -> true);
   }
 }

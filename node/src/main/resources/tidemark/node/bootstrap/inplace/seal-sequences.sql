@@ -2,19 +2,18 @@
 -- sequence is set to its end. No rollback undoes that, so where it was is committed first.
 DO $$
 DECLARE
-  found_one record;
+  s record;
 BEGIN
-  FOR found_one IN
-    SELECT seqrelid, seqcycle FROM pg_sequence JOIN pg_class ON oid = seqrelid
-    WHERE NOT relnamespace = ANY ({ours}) AND oid NOT IN (SELECT id FROM tidemark_switchover.sequences)
-  LOOP
-    EXECUTE format('INSERT INTO tidemark_switchover.sequences SELECT $1, last_value, is_called, $2 FROM %s', found_one.seqrelid::regclass)
-    USING found_one.seqrelid, found_one.seqcycle;
+  FOR s IN SELECT pg_sequence.* FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE NOT relnamespace = ANY ({ours}) LOOP
+    EXECUTE format(
+      'INSERT INTO tidemark_switchover.sequences SELECT $1, last_value, is_called, $2 FROM %s ON CONFLICT DO NOTHING',
+      s.seqrelid::regclass)
+    USING s.seqrelid, s.seqcycle;
+    COMMIT;
+    IF s.seqcycle THEN
+      EXECUTE format('ALTER SEQUENCE %s NO CYCLE', s.seqrelid::regclass);
+    END IF;
+    PERFORM setval(s.seqrelid, CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END);
   END LOOP;
   INSERT INTO tidemark_switchover.large_objects SELECT oid FROM pg_largeobject_metadata ON CONFLICT DO NOTHING;
-  COMMIT;
-  PERFORM tidemark_switchover.run(ARRAY(
-    SELECT format('ALTER SEQUENCE %s NO CYCLE', id::regclass) FROM tidemark_switchover.sequences WHERE cycles));
-  PERFORM setval(id, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)
-  FROM tidemark_switchover.sequences JOIN pg_sequence ON seqrelid = id;
 END $$

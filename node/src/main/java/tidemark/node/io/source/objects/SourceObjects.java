@@ -1,5 +1,6 @@
 package tidemark.node.io.source.objects;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -62,6 +63,9 @@ public final class SourceObjects {
 
   /** A table that stays locked for so many tries at the first start is closed until it is free. */
   private static final int PUBLISHING_ATTEMPTS = 5;
+
+  /** Each takes a lock until the transaction ends. */
+  private static final int TABLES_PUBLISHED_AT_ONCE = 500;
 
   /** The bytes of definitions in one report. Capture and each worker hold it in memory. */
   private static final int LONGEST_DEFINITIONS_REPORT = 5 << 20;
@@ -137,17 +141,16 @@ public final class SourceObjects {
   }
 
   /**
-   * The same for a superuser, in a database whose tables take no writes yet. One statement
-   * publishes all that have a replica identity. It may be repeated.
+   * The same for a superuser, in a database whose tables take no writes yet. Those that have a
+   * replica identity are published many at once. It may be repeated.
    */
   public static void installWhileClosed(
       Session session, String name, TableSelection selection, DatabaseUri replica)
       throws SQLException {
-    session.execute("BEGIN");
     if (!hasSchema(session, name)) {
-      session.execute(script(name, purpose(replica)));
-      select(session, name, selection);
+      session.execute("BEGIN;\n" + script(name, purpose(replica)) + "\nCOMMIT");
     }
+    select(session, name, selection);
     Map<Boolean, List<Integer>> byIdentity =
         Map.of(true, new ArrayList<>(), false, new ArrayList<>());
     session.list(
@@ -155,12 +158,13 @@ public final class SourceObjects {
                 + "SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname ^@ '%s')")
             .formatted(new SourceCatalog(name).query("tables.sql", Map.of()), name),
         row -> byIdentity.get(row.getBoolean(1)).add(row.getInt(2)));
-    session.call(
-        ("SELECT %1$s.run_own_ddl('ALTER PUBLICATION %1$s ADD TABLE ' || string_agg('ONLY ' || id::regclass, ', '), true)"
-                + " FROM unnest(?::int4[]::oid[]) id HAVING count(*) > 0")
-            .formatted(name),
-        (Object) Ints.toArray(byIdentity.get(true)));
-    session.execute("COMMIT");
+    for (List<Integer> some : Lists.partition(byIdentity.get(true), TABLES_PUBLISHED_AT_ONCE)) {
+      session.call(
+          ("SELECT %1$s.run_own_ddl('ALTER PUBLICATION %1$s ADD TABLE ' || string_agg('ONLY ' || id::regclass, ', '), true)"
+                  + " FROM unnest(?::int4[]::oid[]) id HAVING count(*) > 0")
+              .formatted(name),
+          (Object) Ints.toArray(some));
+    }
     publish(guarded(session, name), name, byIdentity.get(false));
   }
 
