@@ -154,6 +154,13 @@ class UnfitSourceTest {
       try (Replication replication = Replication.between(source, Servers.newDatabase());
           OpenTransaction writer = OpenTransaction.on(source, "INSERT INTO counted VALUES (0)")) {
         replication.assertSame();
+        replication.assertSameAfter("INSERT INTO counted VALUES (-1)");
+        if (replication.run().log().contains("the physical decoder takes over")) {
+          replication.awaitRows(
+              source,
+              "SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'tidemark slot'",
+              "t");
+        }
         eventually(() -> assertThat(source.rows(SCHEMA_SESSIONS)).hasSize(2));
         server.database("postgres").execute("ALTER DATABASE source ALLOW_CONNECTIONS false");
         eventually(() -> assertThat(replication.run().log()).contains("comparing the schemas"));
