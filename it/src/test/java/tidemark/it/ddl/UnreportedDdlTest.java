@@ -38,7 +38,9 @@ class UnreportedDdlTest {
     source = Servers.newDatabase();
     replication =
         Replication.between(
-            source, Servers.newDatabase(), it -> it.set("exclude", "[\"outside.*\"]"));
+            source,
+            Servers.newDatabase(),
+            it -> Replication.logical(it).set("exclude", "[\"outside.*\"]"));
     replication.catchUp();
     source.execute(
         "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP"

@@ -61,7 +61,8 @@ class UnreportedHistoryTest {
   @Test
   void withoutATraceOnTheTriggers() throws SQLException {
     String off = "SET LOCAL event_triggers = off; ";
-    try (Replication replication = replicate(Servers.newDatabase(Postgres.Version.V17))) {
+    try (Replication replication =
+        replicate(Servers.newDatabase(Postgres.Version.V17), Replication::logical)) {
       assertNeverWrong(
           replication,
           new History(
@@ -152,7 +153,7 @@ class UnreportedHistoryTest {
     String off = "SET LOCAL event_triggers = off; ";
     Database source = Servers.newDatabase(Postgres.Version.V17);
     source.execute("CREATE TYPE other AS ENUM ('a')");
-    try (Replication replication = replicate(source)) {
+    try (Replication replication = replicate(source, Replication::logical)) {
       assertNeverWrong(
           replication,
           new History(
@@ -179,7 +180,8 @@ class UnreportedHistoryTest {
   @SideBySide
   @Test
   void whileTheTriggersWereDisabled() throws SQLException {
-    try (Replication replication = replicate(Servers.newDatabase(Postgres.Version.V17))) {
+    try (Replication replication =
+        replicate(Servers.newDatabase(Postgres.Version.V17), Replication::logical)) {
       assertNeverWrong(
           replication,
           new History(disabled(DOUBLE_FEES), "TABLE fees", "ALTER TABLE fees ADD note text"),
