@@ -57,6 +57,11 @@ the guard and the rows at the present and the list in the past. So the check is 
 **Views and functions that were replaced.** An old snapshot on the source uses today's, and the first version did so too. But then the closed books change with a deployment. Comparing definitions
 where they are made would miss all that a spare head had not followed. So the source says which reports replace code, each copy adds those objects to its cut-offs, and a statement that uses one is refused.
 
+## How it was checked
+
+[Random histories](experiments/cutoffs/random_history.py) of changes, large transactions and DDL gave no wrong answer in 7,280 at cut-offs, on a single server and a head; 452 were refused.
+The [promise check](../it/promise-check) held in a short pass of `single` with three faults and little DDL. Its timetable `cutoffs` for `cluster` never caught up on four shared cores, and so has shown nothing yet.
+
 ## What it costs
 
 Processor time of the servers' backends in microseconds, PostgreSQL 15, on a busy machine, before `LargeUndo`. All 500,000 rows had changed since the cut-off, which is the most that any age can bring.

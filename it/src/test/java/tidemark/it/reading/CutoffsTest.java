@@ -37,6 +37,7 @@ class CutoffsTest {
       CREATE FUNCTION rate() RETURNS int LANGUAGE sql AS 'SELECT 1';
       CREATE FUNCTION fee(int8) RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN $1 * rate(); END';
       CREATE VIEW fees AS SELECT fee(balance) FROM accounts; CREATE VIEW richest AS SELECT max(id) FROM accounts;
+      CREATE FUNCTION kind(int) RETURNS int RETURN 1; CREATE FUNCTION kind(numeric) RETURNS int RETURN 2;
       CREATE VIEW replaced AS SELECT max(id) FROM accounts
       """
           .formatted(ACCOUNTS);
@@ -63,7 +64,7 @@ class CutoffsTest {
             "SELECT tidemark_cutoff.drop('undone')",
             "BEGIN; SAVEPOINT s; SELECT tidemark_cutoff.create('monday'); ROLLBACK TO s; TRUNCATE log; COMMIT",
             "UPDATE accounts SET id = -id WHERE id < 99",
-            "ALTER TABLE altered ADD more int; GRANT SELECT ON richest TO PUBLIC",
+            "ALTER TABLE altered ADD more int; GRANT SELECT ON richest TO PUBLIC; DROP FUNCTION kind(int)",
             "CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql AS 'SELECT 2'",
             "CREATE OR REPLACE VIEW replaced AS SELECT min(id) AS max FROM accounts");
         replication.catchUp();
@@ -91,7 +92,7 @@ class CutoffsTest {
               .isEqualTo("tuesday");
           assertThat(answer(reader, "TABLE richest")).isEqualTo(Integer.toString(ACCOUNTS));
           for (String query :
-              List.of("TABLE altered", "TABLE replaced", "TABLE fees", "SELECT Fee(id) FROM log")) {
+              List.of("TABLE altered", "TABLE replaced", "TABLE fees", "SELECT Fee(id) FROM log", "SELECT kind(id) FROM log")) {
             assertThat(answer(reader, query)).as(query).isEqualTo("55000");
           }
           assertThat(answer(reader, "SET tidemark.allow_new_definitions = on; TABLE replaced"))

@@ -53,7 +53,7 @@ public final class TagCollector {
     List<Range> ranges =
         new ArrayList<>(
             session.list(
-                "SELECT first_tag, CASE WHEN state = 'COMMITTED' AND tables <> '{}' THEN commit_lsn END"
+                "SELECT first_tag, CASE WHEN state = 'COMMITTED' THEN commit_lsn END"
                     + " FROM tidemark_data.tag_range r WHERE\n"
                     + UNNEEDED,
                 row -> new Range(row.getLong(1), new Lsn(row.getLong(2)))));
