@@ -92,7 +92,12 @@ class CutoffsTest {
               .isEqualTo("tuesday");
           assertThat(answer(reader, "TABLE richest")).isEqualTo(Integer.toString(ACCOUNTS));
           for (String query :
-              List.of("TABLE altered", "TABLE replaced", "TABLE fees", "SELECT Fee(id) FROM log", "SELECT kind(id) FROM log")) {
+              List.of(
+                  "TABLE altered",
+                  "TABLE replaced",
+                  "TABLE fees",
+                  "SELECT Fee(id) FROM log",
+                  "SELECT kind(id) FROM log")) {
             assertThat(answer(reader, query)).as(query).isEqualTo("55000");
           }
           assertThat(answer(reader, "SET tidemark.allow_new_definitions = on; TABLE replaced"))
