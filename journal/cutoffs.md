@@ -73,3 +73,22 @@ Processor time of the servers' backends in microseconds, PostgreSQL 15, on a bus
 | At the cut-off | 443, 491 | 300, 296 | 132,000, 154,000 |
 | A head and two shards: the present (one run) | 1,021 | 941 | 144,000 |
 | At the cut-off | 1,507 | 1,473 | 217,000 |
+
+One run each on a quiet machine of 32 cores, at the bank's load, with no violation. `bench --workload core --phases lag --seconds 45 --warm-up 10 --readers 180,18,2`:
+
+| The two long reports | Lag p50 / p99 / worst, ms | Reads refused | Undo's files, MB |
+|---|---|---|---|
+| `REPEATABLE READ` | 41 / 1,428 / 1,638 | 0 | 136 to 639 |
+| `--pin` | 24 / 98 / 220 | 0 | 136 to 426 |
+
+Undo was not yet flat with the pins. It grows until every row that changes at all has changed once, which takes longer than this run.
+
+`bench --source postgres --source-network namespace --phases lag --seconds 40 --warm-up 8 --reports 2 --pin --peers physical,nofeedback`. The source sustained 120,000 rows a second in all three.
+
+| | Lag p50 / p99 / worst, ms | The source's commit p99, ms | Reports cancelled | A scan, ms | The source's accounts grew, MB |
+|---|---|---|---|---|---|
+| Tidemark | 23 / 703 / 749 | 676 | 0 | 2,139 | 0 |
+| A standby with feedback | 4 / 11 / 22 | 12 | 0 | 1,284 | 158 |
+| A standby without | 25,149 / 37,356 / 37,585 | 11 | 1,507 | 1,223 | 0 |
+
+Nearly all of Tidemark's p99 there is the source's own commit time. Why the source stalled in that run was not traced.

@@ -52,10 +52,12 @@ def ask(session: cursor, sql: str) -> list | str:
 
 
 def main(seed: int, steps: int, source_uri: str, replica_uris: list[str]) -> None:
-    dice, schema, counts = random.Random(seed), f"s{seed}", collections.Counter()
+    dice, schema = random.Random(seed), f"s{seed}"
+    counts: collections.Counter[tuple[int, str, str]] = collections.Counter()
     source, readers = connect(source_uri, schema), [connect(uri, schema) for uri in replica_uris]
     source.execute(f"create schema {schema}; {SCHEMA}")
-    truths, pins = {}, []
+    truths: dict[str, dict[str, list | str]] = {}
+    pins: list[tuple[int, str, cursor, str]] = []
 
     def compare(site: int, kind: str, session: cursor, name: str) -> None:
         for query, truth in truths[name].items():
