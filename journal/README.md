@@ -22,6 +22,7 @@ Start here.
 | [manifests](manifests.md) | How an idle channel's watermark advances without writes to its queue |
 | [apply-connections](apply-connections.md) | How channels share a pool of connections to the replica |
 | [channel-groups](channel-groups.md) | Groups of channels with their own connections; the size of a backlog's batches; what progress rows cost |
+| [draining](draining.md) | What an update costs; larger batches; why the slowest group decides the lag |
 | [writing-before-the-gate](writing-before-the-gate.md) | Writing a batch while the queues flush it, publishing in one commit, and each stage's age |
 | [statements](statements.md) | The statements that write a batch, and how they are sent |
 | [collecting](collecting.md) | When undo tables are vacuumed and tables analyzed |

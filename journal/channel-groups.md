@@ -50,7 +50,7 @@ The JVM was paused for 16 to 35% of that drain. Each pause copies all batches th
 | 512 kB, a young generation of at least 40% | 1.8 s, with failed evacuations | 979 | 496,000 |
 | and regions of 4 MB | 0.9 s, likewise | 1,002 | 563,000 |
 
-The rates differ by less than the noise. A batch now has 8 kB for each table, from 160 to 512 kB. On the replica a quarter of the active backends waited to insert WAL.
+The rates differ by less than the noise. A batch then got 8 kB for each table, from 160 to 512 kB; [now it grows with the backlog](draining.md). On the replica a quarter of the active backends waited to insert WAL.
 
 With both changes, 32 idle cores drained 9.6 million queued rows at 911,000 a second, with 15.7 cores on the replica. With 36 connections it was 861,000. Including capture and its start of 3.2 s, it was 583,000.
 

@@ -158,7 +158,9 @@ public class Forms {
 
   static void copy(Session s, String t, List<String[]> rows) throws SQLException {
     byte[] text = rows.stream().map(r -> String.join("\t", Arrays.copyOf(r, width + 1)) + "\n").collect(Collectors.joining()).getBytes(UTF_8);
-    s.copyIn("COPY c" + t + " (" + each(0, i -> names[i]) + ", f) FROM STDIN", text, text.length);
+    var copy = s.copy().copyIn("COPY c" + t + " (" + each(0, i -> names[i]) + ", f) FROM STDIN");
+    copy.writeToCopy(text, 0, text.length);
+    copy.endCopy();
   }
 
   static long cpu(Session s) throws Exception {
