@@ -37,6 +37,9 @@ Only the first change was measured by itself. The machine had a load of 100 to 4
 | One table | 12.8 s | 17.8 s | 13.5 s for the rows, 2.6 s for the index |
 | 90 partitions | 16.9 s | 20.3 s | 6.4 s for the indexes, one after another |
 
+A report of ten minutes was tried only on four overloaded cores, where Tidemark got a third of one. There 2 million rows in 90 partitions took the source 8 s, and the site 142 s. No statement read
+unusually many pages, a look at a barrier took 0.8 ms, and a run without a report had not ended after 110 s either. The first run also showed a group's tables reopening a few at a time, so they now wait for the whole group if all sites do.
+
 ## Not done
 - **A requested resync still refuses the table's readers,** so `MissedChanges` and `MissedReplay` stay. The table would have to stay open while its rows go to second storage, with each change both applied and deferred. The last commit
   would swap the storage and replay. Moved rows and fragments would then be used twice under one id, early writes would have to leave the table alone, and a rebuild would have to void the token.

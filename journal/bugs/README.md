@@ -613,6 +613,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [A head that fell silent in a schema change was not replaced for a minute](head-lost-in-a-schema-change-is-not-replaced.md) |
 | Stall | [A head that was cut off from its copy did not move to a peer that was a little behind](head-does-not-leave-a-copy-that-it-cannot-reach.md) |
 | Stall | [A head that was restored from a dump refused some reads](a-restored-head-loses-its-isolation-level.md) |
+| Stall | [A long report slowed every barrier](a-long-report-slowed-every-barrier.md) |
 | Stall | [A member of pg_read_all_data could hold up every call of Tidemark's functions](reader-of-all-data-could-queue-for-the-schemas-lock.md) |
 | Stall | [A moved row that had been removed could be taken for lost](a-removed-moved-row-was-taken-for-lost.md) |
 | Stall | [A moved row that was only late was taken for lost, and its table closed](a-row-that-was-only-late-was-taken-for-lost.md) |
@@ -641,7 +642,9 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
 | Stall | [An empty copy counted as just filled, and cost an intact shard a copy](an-empty-copy-counted-as-just-filled.md) |
+| Stall | [An index that was made just after a large rollback was left out](an-index-after-a-rollback-was-left-out.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
+| Stall | [DDL beside an open batch had the source decode it again](ddl-beside-a-batch-had-it-decoded-again.md) |
 | Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |
 | Stall | [Each channel skipped a change if the queues were lost while a table was being closed](channels-amid-a-lost-closure-skipped-a-change.md) |
 | Stall | [Each failed build from the source led back to a peer whose schema kept changing](a-failed-build-from-the-source-led-back-to-the-peer.md) |
