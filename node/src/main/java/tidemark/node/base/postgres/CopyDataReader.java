@@ -3,6 +3,7 @@ package tidemark.node.base.postgres;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.OptionalInt;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
@@ -96,6 +97,9 @@ public final class CopyDataReader {
 
   private static SQLException connectionFailure(IOException cause) {
     return new SQLException(
-        "the connection failed while reading from it: " + cause, "08006", cause);
+        "the connection failed while reading from it: "
+            + Objects.requireNonNullElse(cause.getMessage(), "the server closed it"),
+        "08006",
+        cause);
   }
 }

@@ -41,6 +41,7 @@ final class SwitchingStream implements Source.Stream {
   private static final Duration HEAD_START_POLL = Duration.ofMillis(2);
 
   private final long headStartEndNanos = System.nanoTime() + HEAD_START.toNanos();
+  private final Scope owner;
   private final PhysicalDecoding decoding;
   private final SlotAccess access;
   private final StreamSplice splice;
@@ -66,6 +67,7 @@ final class SwitchingStream implements Source.Stream {
   private volatile Optional<SecondReading> secondReading = Optional.empty();
 
   SwitchingStream(Scope scope, PhysicalDecoding decoding, SlotAccess access, LogicalStream first) {
+    owner = scope;
     this.decoding = decoding;
     this.access = access;
     splice = new StreamSplice(first.from());
@@ -95,7 +97,7 @@ final class SwitchingStream implements Source.Stream {
       Optional<PhysicalFailure> failure = candidate.failure();
       Optional<HandoverPolicy.Candidate> progress = candidate.progress();
       if (failure.isPresent()) {
-        decoding.gaveUp(failure.get().reason(), candidate.readUpTo(), splice.delivered());
+        giveUp(failure.get());
         prepareReader();
       } else if (progress.isPresent() && decoding.takeOver(splice.delivered(), progress.get())) {
         switchToPhysical(candidate);
@@ -156,7 +158,7 @@ final class SwitchingStream implements Source.Stream {
   }
 
   private void switchToWalsender(PhysicalFailure failure) throws IOException, SQLException {
-    decoding.gaveUp(failure.reason(), reader.orElseThrow().readUpTo(), splice.delivered());
+    giveUp(failure);
     if (failure.lostConnection().isPresent()) {
       throw failure.lostConnection().get();
     }
@@ -178,6 +180,14 @@ final class SwitchingStream implements Source.Stream {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
+  }
+
+  /** A stream that is being closed loses its connections, and that is not the decoder's failure. */
+  private void giveUp(PhysicalFailure failure) throws SQLException {
+    if (owner.hasEnded()) {
+      throw failure.lostConnection().orElse(new SQLException("the stream was closed", "08003"));
+    }
+    decoding.gaveUp(failure.reason(), reader.orElseThrow().readUpTo(), splice.delivered());
   }
 
   private void prepareReader() {
