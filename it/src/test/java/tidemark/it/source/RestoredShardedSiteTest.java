@@ -82,13 +82,14 @@ class RestoredShardedSiteTest {
 
   /**
    * Its channel shows nothing of that commit yet. In the second case, one attempt has read both
-   * histories.
+   * histories. In the first, its cursor lies in frames that are trimmed. Otherwise capture would
+   * soon find another attempt's frame there, and replace the queues.
    */
   @SideBySide
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "channel SET attempt = attempt + 86400000",
+        "channel SET attempt = attempt + 86400000, frames = -1",
         "handover SET commit_micros = commit_micros - 2"
       })
   void norDoesOneThatIsAmidTheLostCommit(String mark) throws SQLException {
@@ -143,7 +144,11 @@ class RestoredShardedSiteTest {
           String moved =
               "SELECT DISTINCT left(body, 4) FROM %s WHERE id < 0"
                   .formatted(Copies.currentTable(copy.database(), "docs"));
-          eventually(() -> assertThat(copy.database().rows(moved)).isNotEmpty());
+          eventually(
+              () ->
+                  assertThat(copy.database().rows(moved))
+                      .as(replication.cluster()::logTails)
+                      .isNotEmpty());
           assertThat(copy.database().rows(moved)).containsExactly("xxxx");
         }
       }
