@@ -65,6 +65,19 @@ public final class StoredDefinitions implements DefinitionStore {
             SourceRoles.storing(reading.roles()));
   }
 
+  /**
+   * The source's roles as this copy has them, in the form that {@code store_source_roles()} takes.
+   */
+  public String roles() throws SQLException {
+    return copy.text(
+        "SELECT coalesce(json_agg(r ORDER BY name), '[]') FROM tidemark.source_roles r");
+  }
+
+  /** The statement that gives another copy those roles. */
+  public String copyingRoles() throws SQLException {
+    return SourceRoles.storing(roles());
+  }
+
   /** Sends the body only if the copy lacks it. Changes nothing once these queues are fenced off. */
   void store(DefinitionReading reading, long queues) throws SQLException {
     long lsn = reading.lsn().bits();

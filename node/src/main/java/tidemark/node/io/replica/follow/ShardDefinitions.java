@@ -73,11 +73,7 @@ final class ShardDefinitions implements DefinitionStore {
 
   /** As {@code store_source_roles()} takes them. */
   String roles() throws SQLException {
-    return ask(
-        Lsn.ZERO,
-        copy ->
-            copy.text(
-                "SELECT coalesce(json_agg(r ORDER BY name), '[]') FROM tidemark.source_roles r"));
+    return ask(Lsn.ZERO, copy -> new StoredDefinitions(copy).roles());
   }
 
   private synchronized <T> T ask(Lsn lsn, Query<T> query) throws SQLException {

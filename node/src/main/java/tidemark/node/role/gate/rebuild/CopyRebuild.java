@@ -179,6 +179,7 @@ final class CopyRebuild {
         List<Task> loads = new ArrayList<>();
         List<PeerSnapshot.Piece> pieces = new ArrayList<>(snapshot.pieces(loader::accepts));
         pieces.addAll(snapshot.piecesOfClosedTables(loader));
+        snapshot.giveRoles(loader);
         for (PeerSnapshot.Piece piece : pieces) {
           meter.expect(piece.bytes());
           loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));

@@ -19,6 +19,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.load.CopyLoader;
+import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
@@ -149,6 +150,11 @@ final class PeerSnapshot {
       }
     }
     return pieces;
+  }
+
+  /** The definitions' owners and policies go by the source's roles. */
+  void giveRoles(CopyLoader loader) throws SQLException {
+    loader.execute(new StoredDefinitions(holder).copyingRoles());
   }
 
   /** Gives the target storage for the last whole rows of the closed tables, and lists those. */
