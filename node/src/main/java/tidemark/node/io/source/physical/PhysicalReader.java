@@ -79,6 +79,7 @@ final class PhysicalReader {
   private volatile Optional<HandoverPolicy.Candidate> progress = Optional.empty();
   private volatile Optional<PhysicalFailure> failure = Optional.empty();
   private volatile Optional<SecondReading> secondReading = Optional.empty();
+  private volatile Session slotSession;
   private volatile long readUpTo;
   private volatile boolean atWork;
   private volatile boolean needsWalsender;
@@ -176,6 +177,7 @@ final class PhysicalReader {
     if (!resumed) {
       readCatalogs();
     }
+    slotSession = access.open(scope, "slot");
     SecondReading second = new SecondReading(scope, access);
     secondReading = Optional.of(second);
     scope.spawn("second reading", second::run);
@@ -441,6 +443,11 @@ final class PhysicalReader {
   /** It exists once there is {@link #progress}. */
   SecondReading secondReading() {
     return secondReading.orElseThrow();
+  }
+
+  /** Likewise. It is opened ahead, since the source may admit no more once the walsender is gone. */
+  Session slotSession() {
+    return slotSession;
   }
 
   void splitAhead(Supplier<Router> router) {

@@ -75,10 +75,10 @@ final class SlotAdvancer {
     }
   }
 
-  void run(Scope scope) throws InterruptedException {
+  void run(Session session) throws InterruptedException {
     PhysicalFailure reason = PhysicalFailure.because("Advancing the slot was interrupted.");
     try {
-      reason = keepAdvancing(access.open(scope, "slot"));
+      reason = keepAdvancing(session);
     } catch (SQLException | RuntimeException e) {
       reason = PhysicalFailure.of("Advancing or auditing the slot", e);
     } finally {

@@ -152,8 +152,7 @@ final class SwitchingStream implements Source.Stream {
     rollbacks.addAll(splice.cut());
     walsenderScope.renew();
     SlotAdvancer slot = new SlotAdvancer(access, decoding, released);
-    Scope scope = physicalScope.current();
-    scope.spawn("advancing the slot", () -> slot.run(scope));
+    physicalScope.current().spawn("advancing the slot", () -> slot.run(physical.slotSession()));
     advancer = Optional.of(slot);
   }
 
