@@ -36,7 +36,17 @@ A backlog needs the catalogs as they were at its start. Three starts lacked them
 It ran once with `"auto"`, on a machine with a load of 200 to 350.
 - A new decoder [streamed large transactions that had been delivered](bugs/a-new-decoder-streamed-what-was-delivered.md).
 - The first release could not read `"auto"` in `run.json`, and so could not be started again after a refused upgrade.
+- A stop was logged as a fallback, and the session that advances the slot was opened only after the takeover.
 - One restart found its stored catalogs of no use. The cause was not found. One possible cause is gone: the log was cut at `restart_lsn` at each start, and now only where the WAL differs.
+
+## The proofs
+| | Outcome |
+|---|---|
+| PostgreSQL's regression scripts on 15.14, 16.16, 17.12, 18.1 and 19.0, live and as one backlog | 4.59 million changes each way, and no difference. It gave up only for an access method, `tsquery` and `oidvector`. Five scripts were left out, as before |
+| The fuzzer, live: 25 minutes, 9 rounds, 72 kills | No wrong row. One round met a stop on the replica, for a range type, which is fixed. That was before the catalogs were copied, and before rows were split on the printers' threads; one round since was clean |
+| The fuzzer with `--backlogs`: 20 minutes, 4 rounds, 98 kills | No wrong row, and no giving up for DDL in the three rounds that ended. In the fourth a table became a view of constants, which an older snapshot then read under the table's name. The source does the same, so the fuzzer now allows it; that round was not run to its end again |
+
+So neither run of the fuzzer was clean for 20 minutes.
 
 ## An unsteady commit
 `pgoutput` prints a label that was renamed under an open transaction as its caches decide. If capture crashes just after such a commit, its [digest](one-way.md) may not come out again, and

@@ -11,3 +11,5 @@ The trials of [the journal](../../reading-the-walsender.md), kept as they ran.
 
 `Pacing.java` reads a walsender on another machine with several windows, and `Lag.java` takes the lag of a running Tidemark between separate machines.
 Each says how to call it. They need the JDBC driver, and `Pacing` needs `--add-opens` for `java.base/java.net` and `java.base/sun.nio.ch`.
+
+`decoders-that-stay.patch` is for `3dd590be`; see [the default decoder](../../the-default-decoder.md#logical-decoding-at-the-banks-load).

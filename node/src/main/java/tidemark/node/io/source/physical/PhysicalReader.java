@@ -445,7 +445,9 @@ final class PhysicalReader {
     return secondReading.orElseThrow();
   }
 
-  /** Likewise. It is opened ahead, since the source may admit no more once the walsender is gone. */
+  /**
+   * Likewise. It is opened ahead, since the source may admit no more once the walsender is gone.
+   */
   Session slotSession() {
     return slotSession;
   }

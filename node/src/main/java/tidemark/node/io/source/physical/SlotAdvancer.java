@@ -14,7 +14,6 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SlotAccess;
 import tidemark.node.io.source.objects.SourceObjects;
 
