@@ -90,6 +90,9 @@ class SameMeaningTest {
               : pairing.start(source)) {
         replication = running.replication();
         replication.replica().execute(ROLES);
+        replication.catchUp();
+        replication.awaitRows(
+            replication.replica(), "SELECT role FROM tidemark_data.role_settings", "bob");
         changeRoles("SELECT");
         refusesWhatWouldLeadElsewhere();
         followsSettingsAndMemberships();
