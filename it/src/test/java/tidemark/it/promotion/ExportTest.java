@@ -38,7 +38,9 @@ class ExportTest {
       source.execute(
           "DELETE FROM counter",
           "CREATE TABLE later (id int)",
-          "CREATE VIEW of_later AS TABLE later");
+          "CREATE VIEW of_later AS TABLE later",
+          "CREATE FUNCTION twice(int) RETURNS int RETURN 2 * $1; CREATE OPERATOR ## (RIGHTARG = int, FUNCTION = twice)",
+          "CREATE TYPE side AS ENUM ('debit'); CREATE CAST (side AS name) WITH INOUT; CREATE VIEW doubled AS SELECT ## 2");
       replication.catchUp();
 
       finish(cluster.command("export", "--as-of=never", "--file=" + file), 1);
@@ -49,7 +51,9 @@ class ExportTest {
           .contains("Left out: view public.of_later");
       Database present = restore(scratch, file, Servers.newDatabase(pairing.to));
 
-      source.execute("DROP TABLE later CASCADE");
+      assertThat(present.value("TABLE doubled")).isEqualTo("4");
+      source.execute(
+          "DROP TABLE later CASCADE; DROP FUNCTION twice CASCADE; DROP TYPE side CASCADE");
       assertThat(contents(atCutoff, source)).isEqualTo(then);
       assertThat(contents(present, source)).isEqualTo(contents(source, source)).isNotEqualTo(then);
       Promotions.assertSameSchema(atCutoff, source);

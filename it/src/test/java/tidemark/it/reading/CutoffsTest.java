@@ -57,6 +57,7 @@ class CutoffsTest {
         String monday = closeWithABatch(running, "monday");
         source.execute(
             "UPDATE accounts SET balance = 0 WHERE id < 9; DELETE FROM log WHERE id = 2");
+        replication.catchUp();
         finish(replication.cluster().command("cutoff", "create", "tuesday"), 0);
         String tuesday = source.value(BOOKS);
         closeWithABatch(running, "undone");
@@ -140,6 +141,7 @@ class CutoffsTest {
         pairing.start(source, cluster -> cluster.set("apply.cutoff-cap", "1MB"))) {
       Replication replication = running.replication();
       replication.catchUp();
+      replication.assertSameAfter("ALTER TABLE log ADD just_before_the_pin int");
       try (Connection reader = replication.replica().connect()) {
         String pinned = source.value(BOOKS);
         assertThat(answer(reader, "SET default_transaction_read_only = on")).isEmpty();

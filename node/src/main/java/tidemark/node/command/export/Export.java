@@ -109,7 +109,9 @@ public final class Export {
             tables.all(Definitions.Statement.class).stream()
                 .map(Definitions.Statement::creates)
                 .collect(Collectors.toSet()));
-    SchemaScript script = new SchemaScript(tables, sequences, request.withPrivileges());
+    SchemaScript script =
+        new SchemaScript(
+            tables, Definitions.bindingsIn(definitions), sequences, request.withPrivileges());
 
     String preamble =
         PREAMBLE.formatted(lsn, Database.TEXT_FORMAT_CLAUSES.replace(" SET ", "; SET "));

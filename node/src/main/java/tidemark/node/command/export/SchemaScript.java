@@ -8,16 +8,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.node.command.export.OrderedScript.Step;
 import tidemark.node.command.promote.convert.PromotedTables;
+import tidemark.node.io.definitions.Definitions.Binding;
 import tidemark.node.io.definitions.Definitions.Column;
 import tidemark.node.io.definitions.Definitions.Constraint;
 import tidemark.node.io.definitions.Definitions.Index;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
+import tidemark.node.io.definitions.SqlText;
 
 /** The statements of an export that come before its rows, and those that come after them. */
 final class SchemaScript {
@@ -31,7 +34,13 @@ final class SchemaScript {
           Stage.GRANT,
           Stage.SECURITY_DEFINER);
 
+  private static final Pattern BEFORE_PARENTHESIS = Pattern.compile("^([^(]*)");
+  private static final Pattern OPERANDS = Pattern.compile("[(](.*), (.*)[)]");
+  private static final Pattern CAST_OR_OPERATOR =
+      Pattern.compile("cast from |operator (?!class |family )");
+
   private final PromotedTables tables;
+  private final List<Binding> bindings;
   private final boolean withPrivileges;
   private final List<Relation> parentsFirst;
   private final List<Step> beforeRows = new ArrayList<>();
@@ -40,12 +49,19 @@ final class SchemaScript {
   private final OrderedScript ordered;
 
   /** {@code sequences} has the statements that set each sequence, by its OID. */
-  SchemaScript(PromotedTables tables, Map<Integer, String> sequences, boolean withPrivileges) {
+  SchemaScript(
+      PromotedTables tables,
+      List<Binding> bindings,
+      Map<Integer, String> sequences,
+      boolean withPrivileges) {
     this.tables = tables;
+    this.bindings = bindings;
     this.withPrivileges = withPrivileges;
     parentsFirst = tables.families().stream().flatMap(List::stream).toList();
 
-    add(beforeRows, List.of(Stage.FOUNDATION, Stage.FUNCTION));
+    add(beforeRows, List.of(Stage.FOUNDATION));
+    bindings.forEach(this::addCastOrOperator);
+    add(beforeRows, List.of(Stage.FUNCTION));
     // A domain that is used in an array can get no constraint.
     addConstraints(beforeRows, each -> each.kind() == Constraint.Kind.DOMAIN && each.valid());
     addTables();
@@ -78,8 +94,12 @@ final class SchemaScript {
 
   /** What the source had and the export lacks. Call it last. */
   List<String> leftOut() {
+    boolean hasAllCastsAndOperators =
+        bindings.stream().noneMatch(each -> each.kind() == Binding.Form.PREREQUISITE);
     return Stream.of(tables.omissions().keySet(), unsupported, ordered.leftOut())
         .flatMap(subjects -> subjects.stream())
+        .filter(
+            subject -> !hasAllCastsAndOperators || !CAST_OR_OPERATOR.matcher(subject).lookingAt())
         .distinct()
         .toList();
   }
@@ -104,6 +124,26 @@ final class SchemaScript {
 
   private static boolean isForPrivileges(Statement statement) {
     return statement.subject().startsWith("role ") || statement.sql().startsWith("CREATE POLICY ");
+  }
+
+  private void addCastOrOperator(Binding binding) {
+    String function = beforeParenthesis(binding.body());
+    if (binding.kind() == Binding.Form.CAST) {
+      String sql =
+          "CREATE CAST " + binding.name() + " " + binding.options().replace("%s", function);
+      beforeRows.add(new Step(0, false, "the cast " + binding.name(), sql));
+    } else if (binding.kind() == Binding.Form.OPERATOR) {
+      List<String> types = SqlText.find(OPERANDS, binding.name()).findFirst().orElseThrow();
+      String left = types.get(0).equals("NONE") ? "" : "LEFTARG = " + types.get(0) + ", ";
+      String sql =
+          "CREATE OPERATOR %s (FUNCTION = %s, %sRIGHTARG = %s)"
+              .formatted(beforeParenthesis(binding.name()), function, left, types.get(1));
+      beforeRows.add(new Step(0, false, "the operator " + binding.name(), sql));
+    }
+  }
+
+  private static String beforeParenthesis(String sql) {
+    return SqlText.find(BEFORE_PARENTHESIS, sql).findFirst().orElseThrow().get(0);
   }
 
   private void addTables() {

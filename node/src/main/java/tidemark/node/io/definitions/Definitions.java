@@ -1,5 +1,7 @@
 package tidemark.node.io.definitions;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -247,7 +249,7 @@ public record Definitions(List<Item> items) {
       implements Item {}
 
   /**
-   * What decides where a name or a cast leads. Only the live replica uses these.
+   * What decides where a name or a cast leads. A promotion does not use these.
    *
    * @param id the OID of a cast, an operator, a check or a prerequisite
    * @param arguments those of its function
@@ -374,6 +376,13 @@ public record Definitions(List<Item> items) {
                 body.statements())
             .<Item>flatMap(List::stream)
             .toList());
+  }
+
+  /** Those are not among the items of {@link #parse}. Format 5 has none. */
+  public static List<Binding> bindingsIn(String json) {
+    return Streams.stream(Json.read(json, JsonNode.class).path("bindings"))
+        .map(each -> Json.read(each.toString(), Binding.class))
+        .toList();
   }
 
   public <T extends Item> List<T> all(Class<T> kind) {

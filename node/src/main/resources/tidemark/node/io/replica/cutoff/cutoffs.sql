@@ -30,9 +30,7 @@ CREATE TRIGGER note_change_since_cutoffs AFTER INSERT ON tidemark_data.catalog F
 CREATE VIEW tidemark_data.kept AS
 SELECT name, lsn, created_at, expires_at, ended, lost, bytes, changed, 0 AS shard FROM tidemark_data.cutoff
 UNION ALL
-SELECT '', collected, NULL, NULL, 9223372036854775807, NULL, 0,
-  ARRAY(SELECT unnest(touched) FROM tidemark_data.catalog WHERE lsn > collected), 0
-FROM tidemark_data.shard;
+SELECT '', collected, NULL, NULL, 9223372036854775807, NULL, 0, '{}', 0 FROM tidemark_data.shard;
 
 -- Null if there is none.
 CREATE FUNCTION tidemark.oldest_cutoff() RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER AS $$
