@@ -60,10 +60,10 @@ final class SwitchingStream implements Source.Stream {
   private Lsn released = Lsn.ZERO;
   private Optional<Supplier<Router>> router = Optional.empty();
 
-  /** How far a walsender has delivered. */
+  /** How far a walsender has delivered, or where it has taken over. */
   private volatile Lsn logicalUpTo;
 
-  /** That of the last physical decoder that took over. */
+  /** Present while the physical decoder is at work. */
   private volatile Optional<SecondReading> secondReading = Optional.empty();
 
   SwitchingStream(Scope scope, PhysicalDecoding decoding, SlotAccess access, LogicalStream first) {
@@ -162,7 +162,9 @@ final class SwitchingStream implements Source.Stream {
       throw failure.lostConnection().get();
     }
     awaitSecondReading();
-    physicalScope.renew();
+logicalUpTo = splice.delivered();
+secondReading = Optional.empty();
+physicalScope.renew();
     advancer = Optional.empty();
     rollbacks.addAll(splice.cut());
     walsender = access.logicalStream(walsenderScope.renew(), splice.delivered());
