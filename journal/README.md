@@ -28,6 +28,7 @@ Start here.
 | [collecting](collecting.md) | When undo tables are vacuumed and tables analyzed |
 | [what-ddl-and-a-start-cost](what-ddl-and-a-start-cost.md) | Why a small migration decides the p99 of `core`; the first start; a rewrite |
 | [physical-rows-into-frames](physical-rows-into-frames.md) | How the physical decoder supplies the rows, and what that costs |
+| [rows-in-runs](rows-in-runs.md) | Capture's rate, the age of its frames, and a failover amid a batch |
 | [early-figures](early-figures.md) | All measurements from before the first release |
 | [in-step](in-step.md) | How far one channel may apply ahead of the slowest |
 | [large-transactions](large-transactions.md) | Where a large transaction's changes wait until it commits |

@@ -22,7 +22,7 @@ Without queues, TOAST, savepoints or DDL it made 2.0 to 2.3 million rows a secon
 |---|---|
 | Workers take slices of WAL pages, as in the prototype | Not built. A row's layout depends on the catalog records before it, and its TOAST on earlier slices, so workers would guess and the orderer check. It would relieve a thread that takes 300 to 470 ns, and is not the limit |
 | **One thread reads every record, and keeps each row as it is stored, with its layout. Others print it later** | Built (`PendingEvent`, `EventQueue`). Rows that are rolled back early are never printed |
-| Workers also route, and hand over runs of encoded rows | Not built. The route depends on capture's catalog within the transaction. Hashing a key and finding its route is about 5% of the serial thread's samples |
+| Workers also route, and hand over runs of encoded rows | Built [later](rows-in-runs.md). The route depends on capture's catalog within the transaction. Hashing a key and finding its route is about 5% of the serial thread's samples |
 
 **Both decoders give events** (`Source.Stream`). So a handover needs no place between transactions: `StreamSplice` rolls back whatever is open. A digest that is
 taken above the stream is the same for both.

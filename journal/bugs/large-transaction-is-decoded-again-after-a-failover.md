@@ -12,6 +12,7 @@ transaction, and sends later commits only after it has read that WAL again. Stag
 **What was tried.** The rows that the replica has written early [are kept](../early-writes.md). Keeping the chunks would save queueing them again, but not the source's decoding, and `pgoutput` cannot be
 asked to skip a transaction's beginning. Only a second walsender that always decodes for the spare capture would avoid it, at twice the cost to the
 source. The new walsender is at least [no longer given up](many-savepoints-make-capture-start-over.md) while it rereads.
+The physical decoder queues it again too, at about 2 million rows a second. Either decoder now does so [once, and not twice](../rows-in-runs.md#a-new-capture-amid-a-large-transaction).
 
 **How to avoid it.** Commit large jobs in pieces.
 
