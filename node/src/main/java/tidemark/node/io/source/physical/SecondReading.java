@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
-import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
@@ -151,7 +150,7 @@ final class SecondReading {
         boolean isSparing = !reconnectIfDue() || isLogged;
         dueNanos = now + Math.max(isSparing ? SPARING_PAUSE_NANOS : SHORTEST_PAUSE_NANOS, pause);
       }
-    } catch (SQLException | ProblemException e) {
+    } catch (SQLException | RuntimeException e) {
       failure = Optional.of(new SQLException(e.getMessage(), "08006", e));
     }
   }
