@@ -162,9 +162,9 @@ final class SwitchingStream implements Source.Stream {
       throw failure.lostConnection().get();
     }
     awaitSecondReading();
-logicalUpTo = splice.delivered();
-secondReading = Optional.empty();
-physicalScope.renew();
+    logicalUpTo = splice.delivered();
+    secondReading = Optional.empty();
+    physicalScope.renew();
     advancer = Optional.empty();
     rollbacks.addAll(splice.cut());
     walsender = access.logicalStream(walsenderScope.renew(), splice.delivered());
