@@ -13,7 +13,17 @@ A table needs at least a dozen DDL commands to change from a view over storage i
 profile is flat: catalog look-ups, locks and cache invalidation. That is 3 to 4 ms for a table: 7 s of one core for 2,000 tables, or a second on eight. The floor does not depend on the rows.
 
 ## Measured
-QUIET
+Under the full load of `core`, on a machine of 32 cores that ran nothing else: PostgreSQL 18, a superuser, eight sessions, at `63845849` and `507d0004`. The command is
+[`under_load.py`](experiments/promotion/under_load.py) with the arguments below. It goes by the promotion's own messages, and not by a client.
+
+| Arguments | Runs | Without writes | Of that, before the first step | The whole command |
+|---|---|---|---|---|
+| `planned` (500 tables) | 2 | 1.9 s, 3.0 s | 1.0 s, 1.6 s | 13.3 s, 12.5 s |
+| `planned --tables=2000` | 1 | 5.0 s | 2.3 s | 22.2 s |
+| `lost --batch=5000000`, with `AFTER=24` | 1 | 10.4 s from the command's start | 9.2 s | 13.3 s |
+
+The batch had written 1.4 of its 5 million rows, and taking those back was most of 5.7 s. Near the batch's end that would be over 15 s; it was not run.
+The dry run's estimate is fitted roughly to the first two rows. Its rates for scans and for gathering shards are guesses.
 
 Each change, on four cores of a machine whose load average was 200 to 350, so only the ratios count. These are single runs of PostgreSQL 18 on
 [500 tables of an ordinary role](experiments/promotion/schema.sql), with their sequences, constraints, functions and views. The changes were not timed apart, but each has its own part of the run.
@@ -56,6 +66,7 @@ between any two batches, and compares the steps that are done with a run in orde
 ## What is still slow
 - **A table with hundreds of partitions** is one transaction on one session, so that no reader finds a parent without a partition. PostgreSQL reads all bounds again for each
   `ATTACH`. 730 partitions took 10 s on the busy machine, of which attaching was 5.3.
+- **Nearly half of the stop is serial:** the drain, the checks, the fence, and planning and storing the steps. The rehearsal's steps could be stored beforehand, and kept if nothing has changed.
 - **A role that is no superuser** scans each table, and creates other roles' views and routines in the sandbox.
 - **A step that fails** has its batch run singly. Thousands of grants to a missing role are as slow as before.
 

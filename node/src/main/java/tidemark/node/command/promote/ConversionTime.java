@@ -10,12 +10,12 @@ import tidemark.node.io.replica.layout.TableLayout;
  * journal/quick-promotion.md.
  */
 final class ConversionTime {
-  private static final double FIXED_SECONDS = 0.7;
+  private static final double FIXED_SECONDS = 1.3;
 
   /** Planning and storing a step, which one session does. */
-  private static final double SERIAL_SECONDS_PER_STEP = 0.000_06;
+  private static final double SERIAL_SECONDS_PER_STEP = 0.000_05;
 
-  private static final double PARALLEL_SECONDS_PER_STEP = 0.000_5;
+  private static final double PARALLEL_SECONDS_PER_STEP = 0.000_9;
   private static final double SCANNED_BYTES_PER_SECOND = 200e6;
   private static final double GATHERED_BYTES_PER_SECOND = 50e6;
 
