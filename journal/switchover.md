@@ -79,6 +79,8 @@ Small tables and no load, from 17 to 19, with everything on four cores of a very
 
 Before the promotion ran in parallel batches and marked its unique indexes, 208 tables at 200 transactions a second stopped writes for 11 to 15 s, and *follow* took 50 s.
 
+**There is no figure at the bank's load.** `scenario switchover --size full --variant drill` was started twice on contended machines, and was cut off unfinished after 170 and 300 s. Why it took so long is not known.
+
 What is left to gain:
 
 - `verify` compares one table at a time, at 50 ms each here.

@@ -56,22 +56,11 @@ final class FormerPrimary {
   void setAside(Task installing) throws Exception {
     SourceObjects.remove(session, reversal.oldSlot());
     if (PromotedCheck.isPromoted(session)) {
-      session.execute(
-          "DROP SCHEMA IF EXISTS tidemark, tidemark_data, tidemark_retired_views CASCADE");
+      workspace.retire("tidemark", "tidemark_data", "tidemark_retired_views");
     }
     installing.run();
     hideTables();
-    // A reader that is past the names would see the tables come apart.
-    workspace.endSessions("NOT application_name ^@ 'tidemark '");
-    workspace.runInOrder(
-        "SELECT format('DROP %s IF EXISTS %s CASCADE', kind, name) FROM tidemark_switchover.among("
-            + OLD
-            + " || ARRAY(SELECT ev_class FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)"
-            + " WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY ("
-            + OLD
-            + "))) WHERE kind LIKE '%VIEW' ORDER BY id DESC",
-        succeeded,
-        relations);
+    dropViews();
     separateTables();
     Map<Integer, Table> kept = reversal.keptTables();
     workspace.runInParallel(
@@ -111,6 +100,46 @@ final class FormerPrimary {
     }
   }
 
+  /**
+   * One that something else still needs only loses its name, so that no reader sees the tables come
+   * apart.
+   */
+  private void dropViews() throws SQLException {
+    int[] views = Ints.toArray(viewsToDrop());
+    workspace.runInOrder(
+        "SELECT format('ALTER TABLE %s RENAME TO _tm_old_%s', oid::regclass, oid) FROM pg_class WHERE oid = ANY ("
+            + OLD
+            + ") AND relname <> '_tm_old_' || oid",
+        (Object) views);
+    workspace.endSessions("NOT application_name ^@ 'tidemark '");
+    workspace.runInOrder(
+        "SELECT format('DROP %s %I ON %s', kind, name, relation::regclass) FROM (SELECT 'POLICY', polname, polrelid FROM pg_policy"
+            + " UNION ALL SELECT 'RULE', rulename, ev_class FROM pg_rewrite WHERE rulename <> '_RETURN') parts(kind, name, relation)"
+            + " WHERE relation = ANY ("
+            + OLD
+            + " || "
+            + OLD
+            + ")",
+        relations,
+        views);
+    dropUnneeded(Ints.concat(views, succeeded), "VIEW|FUNCTION|PROCEDURE|AGGREGATE");
+  }
+
+  /** Those that the new primary has, and any that would show a replicated table's storage. */
+  private List<Integer> viewsToDrop() throws SQLException {
+    return session.list(
+        "WITH RECURSIVE shown(id) AS (SELECT unnest("
+            + OLD
+            + ") UNION SELECT ev_class FROM shown"
+            + " JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, id) JOIN pg_rewrite r ON (classid, objid) = (r.tableoid, r.oid))"
+            + " SELECT id::int4 FROM tidemark_switchover.among("
+            + OLD
+            + " || ARRAY(TABLE shown)) WHERE kind LIKE '%VIEW'",
+        row -> row.getInt(1),
+        relations,
+        succeeded);
+  }
+
   private void separateTables() throws SQLException {
     workspace.runInOrder(
         "SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname) FROM pg_constraint"
@@ -140,14 +169,21 @@ final class FormerPrimary {
             + ")",
         row -> !isCopied(row.getString(2), row.getString(3)) && ids.remove(row.getInt(1)),
         (Object) relations);
+    ids.addAll(viewsToDrop());
+    dropUnneeded(Ints.toArray(ids), "");
+  }
+
+  /** Drops those whose kinds match the pattern, as far as nothing else depends on them. */
+  private void dropUnneeded(int[] ids, String kinds) throws SQLException {
     for (boolean hasDropped = true; hasDropped; ) {
       hasDropped = false;
       for (String attempt :
           session.texts(
               "SELECT format('SELECT tidemark_switchover.try_dropping(%L, %L)', kind, name) FROM tidemark_switchover.among("
                   + OLD
-                  + ") WHERE (kind, name) <> ('SCHEMA', 'public') ORDER BY id DESC",
-              (Object) Ints.toArray(ids))) {
+                  + ") WHERE kind ~ ? AND (kind, name) <> ('SCHEMA', 'public') ORDER BY id DESC",
+              ids,
+              kinds)) {
         hasDropped |= session.queryBoolean(attempt);
       }
     }

@@ -24,6 +24,9 @@ public final class Workspace {
   /** An array of the OIDs of the schemas that are PostgreSQL's or Tidemark's. */
   public static final String OWN_SCHEMAS = Sql.load(Workspace.class, "own-schemas.sql");
 
+  /** For a row of {@code pg_namespace}: its name once it is retired. */
+  private static final String RETIRED = "concat('tidemark_retired_0_', oid, '_0')";
+
   /** The last commit of a conversion is synchronous. */
   private static final String SETTINGS =
       "SET synchronous_commit = off; SET session_replication_role = replica; SET maintenance_work_mem = '256MB'";
@@ -121,11 +124,28 @@ public final class Workspace {
         "BEGIN; SET LOCAL synchronous_commit = on; SELECT pg_logical_emit_message(true, 'tidemark', ''); COMMIT");
   }
 
+  /**
+   * Frees the names of these schemas of Tidemark's. {@link #remove} drops them, unless a user's
+   * object needs one.
+   */
+  void retire(String... schemas) throws SQLException {
+    runInOrder(
+        "SELECT format('ALTER SCHEMA %I RENAME TO %I', nspname, "
+            + RETIRED
+            + ") FROM pg_namespace WHERE nspname = ANY (?::name[])",
+        (Object) schemas);
+  }
+
   /** The tables that are not replicated are the replica's own from now on. */
   void remove() throws SQLException {
     runInOrder(
         "SELECT 'DROP TRIGGER _tm_sealed ON ' || tgrelid::regclass FROM pg_trigger WHERE tgname = '_tm_sealed'");
-    session.execute("DROP SCHEMA IF EXISTS tidemark_switchover CASCADE");
+    retire("tidemark_switchover");
+    runInOrder(
+        "SELECT format('SELECT tidemark.safe_drop(%L, %L)', 'SCHEMA', nspname) FROM pg_namespace"
+            + " WHERE CASE nspname WHEN "
+            + RETIRED
+            + " THEN tidemark.users_dependent('SCHEMA', nspname) IS NULL END");
     flush();
   }
 }

@@ -29,7 +29,8 @@ class SafeDropTest {
             "SafeDrop.java",
             "safe-drop.sql",
             "a REVOKE in revoke-grants.sql",
-            "a REVOKE in followed.sql");
+            "a REVOKE in followed.sql",
+            "a REVOKE in strip.sql");
   }
 
   private static boolean mayRunOnReplica(Path file) {
