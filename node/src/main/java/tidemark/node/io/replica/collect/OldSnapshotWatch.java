@@ -16,7 +16,7 @@ import tidemark.node.base.postgres.Session;
  */
 final class OldSnapshotWatch {
   /** As in table.sql. */
-  private static final int USUAL_FILLFACTOR = 85;
+  static final int USUAL_FILLFACTOR = 85;
 
   /**
    * PostgreSQL prunes a page whose free space is below the fillfactor's, or below a tenth. So one
@@ -78,9 +78,12 @@ final class OldSnapshotWatch {
   int fillfactor(String table, TableStatistics now) {
     TableStatistics then = atStart.getOrDefault(table, now);
     if (passes < PASSES_UNTIL_LONG || !isMostlyUpdated(then, now)) {
-      return isMostlyUpdated(firstSeen.get(table), now)
-          ? SELDOM_PRUNING_FILLFACTOR
-          : USUAL_FILLFACTOR;
+      TableStatistics first = firstSeen.get(table);
+      // A new collector has counted nothing yet, and must not alter all tables back.
+      boolean stays =
+          now.fillfactor() == SELDOM_PRUNING_FILLFACTOR
+              && now.inserts() - first.inserts() < MIN_UPDATES + now.updates() - first.updates();
+      return stays || isMostlyUpdated(first, now) ? SELDOM_PRUNING_FILLFACTOR : USUAL_FILLFACTOR;
     }
     long updates = now.updates() - then.updates();
     return updates < now.rows() ? 50 : updates < 3 * now.rows() ? 25 : 10;

@@ -399,16 +399,17 @@ public final class OldVersionCollector {
   }
 
   /**
-   * Sets the fillfactor. The lock wait is long enough for an autovacuum to cancel itself, and
-   * blocks no reader or worker.
+   * Sets the fillfactor. For the sake of an old snapshot, the lock wait is long enough for an
+   * autovacuum to cancel itself, and blocks no reader or worker.
    */
   private void setFillfactor(TableLayout layout) throws SQLException {
     TableStatistics now = statistics.get(layout.name("current"));
     int wanted = snapshotWatch.fillfactor(layout.name("current"), now);
     if (wanted != now.fillfactor()) {
+      boolean isUrgent = Math.min(wanted, now.fillfactor()) < OldSnapshotWatch.USUAL_FILLFACTOR;
       tolerateLock(
-          "SELECT set_config('lock_timeout', '2s', true); ALTER TABLE %s SET (fillfactor = %d)"
-              .formatted(layout.current(), wanted));
+          "SELECT set_config('lock_timeout', '%s', true); ALTER TABLE %s SET (fillfactor = %d)"
+              .formatted(isUrgent ? "2s" : "1ms", layout.current(), wanted));
     }
   }
 
