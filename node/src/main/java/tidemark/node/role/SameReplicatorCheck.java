@@ -127,6 +127,9 @@ public final class SameReplicatorCheck {
   }
 
   private static Optional<Claim> claimOf(NodeConfig member) {
+    // A slot from before the last switchover says nothing of the source. A generator's has no
+    // number.
+    int switchedAt = DataDir.direction(member.dataDir()).attempt();
     return DataDir.owner(member.dataDir())
         .map(
             owner ->
@@ -134,9 +137,7 @@ public final class SameReplicatorCheck {
                     "The data directory " + member.dataDir(),
                     owner.id(),
                     Optional.of(owner.slot())
-                        .filter(
-                            slot ->
-                                slot.attempt() >= DataDir.direction(member.dataDir()).attempt())));
+                        .filter(slot -> switchedAt == 0 || slot.attempt() >= switchedAt)));
   }
 
   private static List<Claim> claimsOfServers(Config config) {
