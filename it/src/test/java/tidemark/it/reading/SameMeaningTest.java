@@ -24,7 +24,7 @@ class SameMeaningTest {
   private static final String ROLES =
       """
       CREATE ROLE ann LOGIN; CREATE ROLE bob LOGIN; CREATE ROLE staff ROLE ann, bob; CREATE ROLE barred;
-      ALTER ROLE bob SET app.desk = 2
+      ALTER ROLE bob SET app.desk = 2; CREATE ROLE auditor IN ROLE pg_read_all_data
       """;
 
   private static final String SCHEMA =
@@ -114,9 +114,9 @@ class SameMeaningTest {
   private void followsSettingsAndMemberships() {
     changeRoles("ALTER ROLE ann SET app.desk = 1; ALTER ROLE bob RESET app.desk");
     changeRoles("ALTER DATABASE source SET app.desk = 3; GRANT barred TO ann");
-    changeRoles("REVOKE staff FROM ann");
+    changeRoles("REVOKE staff FROM ann; REVOKE pg_read_all_data FROM auditor");
     assertThat(as("ann", replication.replica(), "TABLE desks")).isEqualTo("42501");
-    assertThat(finish(replication.cluster().command("check"), 0)).contains("REVOKE staff FROM ann");
+    assertThat(finish(replication.cluster().command("check"), 0)).contains("REVOKE staff FROM ann", "REVOKE pg_read_all_data FROM auditor");
     changeRoles("GRANT staff TO ann; ALTER ROLE ann SET search_path = nowhere, \"no, where\"");
   }
 

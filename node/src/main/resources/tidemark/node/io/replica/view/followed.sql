@@ -37,7 +37,11 @@ SELECT 'grants to role', quote_ident(role),
   format('on the source it does not have these members; run on the replica: REVOKE %I FROM %s', role,
     string_agg(quote_ident(member), ', ' ORDER BY member))
 FROM tidemark.extra_memberships GROUP BY role
-HAVING EXISTS (SELECT FROM tidemark_data.followed WHERE wanted -> 'grants' @> jsonb_build_array(jsonb_build_object('role', role)));
+HAVING EXISTS (SELECT FROM tidemark_data.followed WHERE wanted -> 'grants' @> jsonb_build_array(jsonb_build_object('role', role)))
+UNION ALL
+SELECT 'revocation from role', quote_ident(name),
+  format('it can still read all data; run on the replica: REVOKE pg_read_all_data FROM %I', name)
+FROM tidemark.extra_memberships JOIN tidemark.source_roles ON name = member WHERE role = 'pg_read_all_data' AND once_read_all_data;
 
 -- Null if the object is not here, or has been dropped by hand.
 CREATE FUNCTION tidemark_data.present(f tidemark_data.followed) RETURNS oid LANGUAGE plpgsql AS $$

@@ -3,7 +3,8 @@
 -- role-settings.sql. A "stand_in" owns its views and routines here if its namesake cannot; see owner_for().
 CREATE TABLE tidemark.source_roles (
   name name PRIMARY KEY, superuser bool NOT NULL, bypasses_row_security bool NOT NULL, member_of name[] NOT NULL,
-  memberships jsonb NOT NULL, settings jsonb NOT NULL, stand_in name NOT NULL UNIQUE, has_stand_in bool NOT NULL DEFAULT false);
+  memberships jsonb NOT NULL, settings jsonb NOT NULL, stand_in name NOT NULL UNIQUE, has_stand_in bool NOT NULL DEFAULT false,
+  once_read_all_data bool NOT NULL DEFAULT false);
 CREATE INDEX ON tidemark.source_roles (name) WHERE has_stand_in;
 
 CREATE FUNCTION tidemark_data.stand_in_for(source_role name) RETURNS name LANGUAGE sql STABLE
@@ -24,7 +25,8 @@ BEGIN
     FROM (TABLE given EXCEPT SELECT name, superuser, bypasses_row_security, member_of, memberships, settings FROM tidemark.source_roles) changed
     ON CONFLICT (name) DO UPDATE
     SET (superuser, bypasses_row_security, member_of, memberships, settings)
-      = (excluded.superuser, excluded.bypasses_row_security, excluded.member_of, excluded.memberships, excluded.settings)
+      = (excluded.superuser, excluded.bypasses_row_security, excluded.member_of, excluded.memberships, excluded.settings),
+      once_read_all_data = source_roles.once_read_all_data OR source_roles.memberships ? 'pg_read_all_data'
     RETURNING 1)
   SELECT EXISTS (TABLE gone UNION ALL TABLE stored) INTO has_changed;
   IF has_changed AND EXISTS (SELECT FROM tidemark_data.followed WHERE limits IS NOT NULL) THEN
