@@ -116,7 +116,8 @@ class SameMeaningTest {
     changeRoles("ALTER DATABASE source SET app.desk = 3; GRANT barred TO ann");
     changeRoles("REVOKE staff FROM ann; REVOKE pg_read_all_data FROM auditor");
     assertThat(as("ann", replication.replica(), "TABLE desks")).isEqualTo("42501");
-    assertThat(finish(replication.cluster().command("check"), 0)).contains("REVOKE staff FROM ann", "REVOKE pg_read_all_data FROM auditor");
+    assertThat(finish(replication.cluster().command("check"), 0))
+        .contains("REVOKE staff FROM ann", "REVOKE pg_read_all_data FROM auditor");
     changeRoles("GRANT staff TO ann; ALTER ROLE ann SET search_path = nowhere, \"no, where\"");
   }
 

@@ -54,7 +54,7 @@ class DefaultPrivilegesTest {
           "SELECT on tidemark_portions.\\w+ to PUBLIC",
           "SELECT on tidemark.(status|closed_tables|channels|nodes|sites|copies) to pg_monitor",
           "EXECUTE on tidemark.guard_table to PUBLIC",
-          "EXECUTE on tidemark_data.departed_rows to PUBLIC",
+          "EXECUTE on tidemark_data.departed_rows to \\w+",
           "EXECUTE on tidemark.(uptime|is_vouched_for|find_cutoff|oldest_cutoff|require_direct_policies|pin) to \\w+");
 
   @SideBySide

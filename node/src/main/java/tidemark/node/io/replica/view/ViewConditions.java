@@ -83,10 +83,9 @@ record ViewConditions(String guard, String others, String ofShards, Map<String, 
                     .collect(Collectors.joining(", ")),
             "versions", versions,
             "guard", guard,
-            "others", others + ofShards,
-            "bounds",
-                Sql.load(
-                    ViewConditions.class, isOnHead() ? "head-bounds.sql" : "server-bounds.sql")));
+            "others",
+                others
+                    + (isOnHead() ? ofShards : Sql.load(ViewConditions.class, "hide-tags.sql"))));
   }
 
   /** The planner is left with the bare column. */

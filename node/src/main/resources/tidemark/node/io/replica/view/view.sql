@@ -7,8 +7,8 @@
 -- PostgreSQL 16 the planner would merge the two, and then test the guards only for rows that match.
 -- The condition with is_long_transaction() stays only in the plans of an old snapshot, or beside a cut-off. It lets the
 -- undo table's index skip all other versions. Written with arrays, it does not lower the planner's row estimate much.
--- The bounds are tested in a CASE, which keeps the planner from guessing that they remove most rows, and hides them
--- from indexes. It must cost no more than at_most(), so that it is tested before any condition of a reader's.
+-- The two bounds are each in a CASE, which keeps the planner from guessing that they remove most rows, and hides them
+-- from indexes. Each CASE must cost no more than at_most(), so that it is tested before any condition of a reader's.
 -- So "100 / n > 1" never fails on a version that the reader cannot see.
 CREATE SCHEMA IF NOT EXISTS {schema};
 CREATE OR REPLACE VIEW {view} AS
@@ -17,4 +17,5 @@ WHERE (SELECT {guard}) {others}
   AND EXISTS (SELECT WHERE _tm_to > _tm_floor)
   AND (NOT tidemark.is_long_transaction()
     OR _tm_from <= ANY ((SELECT ARRAY[tidemark.lsn()])::int8[]) AND _tm_to > ANY ((SELECT ARRAY[tidemark.lsn()])::int8[]))
-  AND {bounds};
+  AND (CASE WHEN tidemark_data.at_most(_tm_from, (SELECT tidemark.lsn())) THEN 1 END) IS NOT NULL
+  AND (CASE WHEN NOT tidemark_data.at_most(_tm_to, (SELECT tidemark.lsn())) THEN 1 END) IS NOT NULL;
