@@ -199,8 +199,8 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   void awaitLsn(Lsn goal) {
-    while (!consistent().covers(goal)) {
-      Lsn before = consistent();
+    for (Lsn reached = consistent(); !reached.covers(goal); reached = consistent()) {
+      Lsn before = reached;
       await("the consistent LSN to move on from " + before, () -> !before.covers(consistent()));
     }
   }
