@@ -20,16 +20,17 @@ So no view of two tables with a guard counts rows within 1.5 times. A query that
 | Before | 160 to 210 | 300 to 325 |
 | One query in place of the guards' eight (`all_clear()`), and the LSN looked up only for a version that is newer than the plan, or replaced | 72 to 110 | 168 to 250 |
 | The tags tested in PL/pgSQL | 36 | 151 to 184 |
-| Seven calls in the row's test, and not ten; no SQL function for the planner to try to inline | **31 to 36** | **135 to 160** |
+| Seven calls in the row's test, and not ten; no SQL function for the planner to try to inline | 31 to 36 | 135 to 160 |
+| Each bound in a condition of its own again, which always looks the LSN up | **39** | **132 to 142** |
 | The first release, which had no tags | 45 to 59 | 116 to 121 |
 
-With a kept plan that is 1.5 times the first release's look-ups. With planning it is 0.8 times: each subquery in the view costs the planner about 15 µs, and cut-offs 12.
+With a kept plan that is about 1.3 times the first release's look-ups. With planning it is 0.85 times: each subquery in the view costs the planner about 15 µs, and cut-offs 12.
 
 | Times a plain table | Now | First release |
 |---|---|---|
-| `count(*)` | 4.7 | 4.9 |
-| `sum` of a `numeric` | 2.4 | 2.6 |
-| `LIKE` | 1.6 | 1.6 |
+| `count(*)` | 5.8 | 4.9 |
+| `sum` of a `numeric` | 2.7 | 2.6 |
+| `LIKE` | 1.7 | 1.6 |
 | `GROUP BY` | 1.8 | 1.8 |
 | A hash join with `GROUP BY` | 1.6 | 1.6 |
 
@@ -37,6 +38,7 @@ With a kept plan that is 1.5 times the first release's look-ups. With planning i
 - The guards were thought to be the cost. More than a third was PostgreSQL finding the C function behind an alias in `LANGUAGE internal`: it compares the name with those of all built-in functions in turn, for each call in each scan of each execution.
   That takes 0.8 µs for `int8le`, which is early in the list, and 10 for the test against a multirange. The aliases exist for their [low cost](what-views-answer.md).
 - PL/pgSQL takes 0.7 µs for a row, against 0.2. So a tag below all hidden ones is settled by one comparison. Rows of an open large transaction still pay that.
+- Both bounds were tested in one condition, so that most rows needed no LSN. But its calls' costs add up, and a reader's function of the lowest cost was then shown unpublished rows (`HiddenRowsTest`).
 - The first short way took only rows with a positive `_tm_from`. Those of the initial sync have a negative one.
 
 ## Not tried
