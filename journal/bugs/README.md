@@ -7,6 +7,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Kind | Bug |
 |---|---|
 | Wrong answer | [A revert can splice two histories into a logical replication stream](a-revert-can-splice-the-replication-stream.md) |
+| Wrong answer | [An open cursor follows a change of `tidemark.as_of`](a-cursor-follows-a-change-of-as-of.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |

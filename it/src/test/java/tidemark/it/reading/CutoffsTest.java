@@ -38,6 +38,7 @@ class CutoffsTest {
       CREATE FUNCTION fee(int8) RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN $1 * rate(); END';
       CREATE VIEW fees AS SELECT fee(balance) FROM accounts; CREATE VIEW richest AS SELECT max(id) FROM accounts;
       CREATE FUNCTION kind(int) RETURNS int RETURN 1; CREATE FUNCTION kind(numeric) RETURNS int RETURN 2;
+      CREATE FUNCTION computed(OUT n int) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT ra' || 'te()' INTO n; END $$;
       CREATE VIEW replaced AS SELECT max(id) FROM accounts
       """
           .formatted(ACCOUNTS);
@@ -98,6 +99,7 @@ class CutoffsTest {
                   "TABLE replaced",
                   "TABLE fees",
                   "SELECT Fee(id) FROM log",
+                  "SELECT computed() FROM log",
                   "SELECT kind(id) FROM log")) {
             assertThat(answer(reader, query)).as(query).isEqualTo("55000");
           }

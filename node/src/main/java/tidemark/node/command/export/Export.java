@@ -77,6 +77,7 @@ public final class Export {
   public Export(Scope scope, Request request) throws SQLException {
     this.request = request;
     reader = CutoffListing.connect(scope, request.site());
+    reader.execute("SET tidemark.allow_new_definitions = on"); // It reads only tables.
     for (int attempt = 1; !chooseLsn(scope); attempt++) {
       if (attempt == ATTEMPTS) {
         throw new ProblemException(
