@@ -6,12 +6,14 @@ import static tidemark.it.fixture.Replication.contents;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Schemas;
@@ -91,12 +93,19 @@ class AnyDataTest {
           pairing.start(source, cluster -> cluster.set("apply.connections", "8"))) {
         Replication replication = running.replication();
         replication.catchUp();
-        source.execute(
-            "INSERT INTO docs VALUES (2, 0, NULL, convert_to(large(2), 'UTF8'))",
-            "UPDATE docs SET n = 1",
-            "UPDATE docs SET k = 3 WHERE k = 1",
-            "UPDATE keyless SET n = 1",
-            "ALTER TABLE again ALTER n TYPE int USING 7");
+        List<Lsn> commits = new ArrayList<>();
+        for (String statement :
+            List.of(
+                "INSERT INTO docs VALUES (2, 0, NULL, convert_to(large(2), 'UTF8'))",
+                "UPDATE docs SET n = 1",
+                "UPDATE docs SET k = 3 WHERE k = 1",
+                "UPDATE keyless SET n = 1",
+                "ALTER TABLE again ALTER n TYPE int USING 7")) {
+          source.execute(statement);
+          commits.add(Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()")));
+        }
+        // On a busy machine each takes up to a minute, so each has a wait of its own.
+        commits.forEach(commit -> replication.cluster().awaitLsn(commit, Replication.TIMEOUT));
         replication.catchUp();
         replication.awaitOpen();
         String digests =
