@@ -257,7 +257,13 @@ class MonitoringTest {
           () -> {
             assertThat(remote.value("SELECT summary FROM tidemark.status"))
                 .contains("pid " + lock.pid());
-            assertThat(head.value(STATE)).isEqualTo("following");
+            assertThat(head.value(STATE))
+                .as(
+                    () ->
+                        head.value("SELECT summary FROM tidemark.status")
+                            + "\n"
+                            + cluster.logTails())
+                .isEqualTo("following");
             assertThat(head.rows("SELECT state FROM tidemark.sites"))
                 .containsExactly("following", "waiting");
             assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE NOT up"))
