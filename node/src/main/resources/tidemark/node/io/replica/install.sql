@@ -232,8 +232,14 @@ BEGIN
 END $$;
 
 {freed_names}
+-- In PL/pgSQL, so that no user's view depends on the table, which a restore has to drop.
+CREATE FUNCTION tidemark.offset_of_lsn() RETURNS numeric LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN (TABLE tidemark.lsn_offset);
+END $$;
+
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() + (TABLE tidemark.lsn_offset) END;
+  RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() + tidemark.offset_of_lsn() END;
 
 -- Each channel's position. A channel with no part above the consistent LSN counts as being at that LSN, however old its
 -- last part is. A channel that was loaded from a snapshot has reached the snapshot's LSN, although its stored resolved
@@ -516,4 +522,4 @@ WHERE changes > coalesce(views, 0);
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress, tidemark.tags TO PUBLIC;
 GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction,
-  tidemark.refuse_newer_plan, tidemark.consistent_lsn, tidemark.database_version, tidemark.kept_its_name TO PUBLIC;
+  tidemark.refuse_newer_plan, tidemark.consistent_lsn, tidemark.offset_of_lsn, tidemark.database_version, tidemark.kept_its_name TO PUBLIC;
