@@ -3,9 +3,60 @@
 [docs/promises.md](../docs/promises.md) has the method and the latest results. These are the earlier runs, the newest first. Each section is true of the commits
 that it names, and so is what it calls open.
 
+## What the passes on `2cc89278` found
+
+[The manual](../docs/promises.md#results) has their figures. The two passes ran side by side.
+
+### A stub under a later table's name
+
+`cluster`; promise 12. All 41 errors with 42703 were for `scratch18.t4`, on the heads of both sites, and the check counted 40. The sync's snapshot was at 0/3146B38, and the source created the table
+nine seconds later. The errors began as each site opened, and ended when it passed 0/3C94EA7, its last LSN without that commit. So the table did not exist in any state that those reads could have had.
+The promise's words held, but the error was the wrong one. Two other tables of that schema were created before the sites opened, and gave 42P01. Only this one had a namesake, `scratch17.t4`, and so [a stub](bugs/a-stub-says-that-a-column-is-missing.md).
+A single server shows the same for such a table: 42P01, then 42703, then 40001, then its rows. The first guess, the cheaper views of the same day, was wrong.
+
+### Two late rounds
+
+Promises 8, 20, 23 and 36. All these breaches came between 20:03 and 20:10, when each minute's pressure was 93 to 97%. From then on it was under 90%, and no round was late, that of the million rows included.
+
+| Pass | What the logs show |
+|---|---|
+| `single`, round 2 | `run` was killed at 20:04:01 and started at 20:04:12. It took 57 s to follow the source again, where its later starts took 11 to 38 s. Meanwhile the source had changed a column's type in `bank.accounts`, which closed its 32 partitions. They were copied by 20:05:48. The site publishes nothing while a table is closed, so its LSN stood until apply had worked through the backlog up to those copies |
+| `cluster`, round 0 | The sync could not read nine tables. Five of their resyncs were given up at 20:03:17, because a statement on the source waited for their snapshot, and were done by 20:03:44. `main` was by then building or catching up its spare copies, and reached those rows only after 20:06. It was still behind in the idle round, which broke promise 8 three times |
+
+In both the channels kept moving, and no node logged an error. That fits overload, but does not exclude that starting or applying has become dearer: the passes on `4b1b84a2` and `85d8c47a`
+that ran to their end were never late, at 81% and 51% pressure. The cluster's nodes also warned about ten times that a channel was "blocked by a lock" of `tidemark collect`, which was not traced.
+The next step is a pass of both commits on an idle machine.
+
 ## What the passes on `4b1b84a2` and `85d8c47a` found
 
-[The manual](../docs/promises.md#results) has their figures. These three findings were each seen once. The first two have since been traced and fixed: [the stall](bugs/a-spare-copy-swept-what-its-deferred-views-needed.md) and
+**In these passes, none of 107,074 reads was wrong or went backward, and no published commit was found lost.**
+The two passes that ran to their end caught up by themselves, and broke seven of the 79 promises: three by known issues, and four in ways that were new.
+A third pass was abandoned, for a bug that has been fixed.
+
+On 32 cores (AMD EPYC) that other work overloaded. So the time limits were doubled (`--slack 2`); all else is the default, or as shown. By default the check uses the physical decoder.
+*Pressure* is the share of time in which a task waited for a processor. Each pass ran once.
+
+| Commit | Pass | Minutes | Pressure | Transactions | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|---|---|
+| `4b1b84a2` | `single` | 17 | 81% | 63,964 | 37,465 | 37 | 0 | 8, 12, 22, 43 |
+| `4b1b84a2` | `cluster --decoding logical`, **abandoned** before its timetable began | 14 | 83% | 60,195 | 0 | 1 | 0 | 20 |
+| `85d8c47a` | `cluster --decoding logical` | 16 | 51% | 60,605 | 69,609 | 40 | 0 | 1, 12, 43, 54, 74 |
+
+| Broken | By |
+|---|---|
+| 1, 54. The last `verify` finds every copy the same | Since fixed. [A spare copy stalled, and was rebuilt from its peer](bugs/a-spare-copy-swept-what-its-deferred-views-needed.md) with no operator. `verify` could not check it, and ended as `incomplete`. It found no difference elsewhere, and the rebuilt copy's reads were right |
+| 8. An idle source holds nothing back | Since fixed. A commit took 13 s to show, where 8 are allowed. [A schema change waited for Tidemark's own index build](bugs/a-schema-change-waited-for-our-own-index-build.md), at 94% pressure |
+| 12. A table that exists is never denied | [A server with an empty or old disk](bugs/server-denies-a-name-that-exists.md), in 86 errors |
+| 20. Everything catches up by itself | In the abandoned pass, [every head closed a table with an array of a user's type](bugs/an-array-of-a-users-type-closed-its-table.md), so no site ever opened. Fixed before `85d8c47a` |
+| 22. A restarted server answers within 5 s | [A replica that restarted together with `run`](bugs/restarted-machine-stays-closed-while-the-source-is-down.md) took 17 to 23 s, four times |
+| 43. No statement waits on the source | [An index build waited for `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md), for up to 84 s. The check ended that `verify` unfinished, after 120 s |
+| 74. A promoted sequence is past every value that was given | The check asked too much, and has been corrected. `--source-lost` [missed a `setval` of the source's last 0.3 s](#a-setval-after-the-last-promoted-commit). It came after the last promoted commit, and [a promotion covers only those before](../docs/promotion.md#sequences) |
+
+- **Held:** 2 to 7, 9 to 11, 13 to 18, 21, 23 to 28, 30, 32, 33, 35 to 37, 39, 42, 44, 46 to 53, 56, 57, 59, 60 and 65. So did 20, in both finished passes.
+- **Not exercised:** 19, 29, 31, 34, 38, 40, 41, 45, 58, 62, 66 and 72, most of which need another timetable.
+- **Left to the project's own tests:** 55, 61, 63, 64, 67 to 71, 73 and 75 to 79.
+
+These three findings were each seen once. The first two have since been traced and fixed: [the stall](bugs/a-spare-copy-swept-what-its-deferred-views-needed.md) and
 [the index build](bugs/a-schema-change-waited-for-our-own-index-build.md).
 
 ### A spare copy that stalled

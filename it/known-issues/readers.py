@@ -63,3 +63,16 @@ def cursor_follows_a_change_of_as_of(rig: Rig) -> None:
         first = ask(reader, "BEGIN; SET tidemark.as_of = eod; DECLARE c CURSOR FOR TABLE a UNION ALL TABLE b; FETCH c")
         rows = first + ask(reader, "RESET tidemark.as_of; FETCH ALL c")
     assert rows == [(1,), (1,)], f"the cursor gave {rows}"
+
+
+@expected_to_fail("a-stub-says-that-a-column-is-missing", fails_with=r"the reader gets .*42703")
+@case()
+def stub_says_that_a_column_is_missing(rig):
+    """A table that the replica lacks has a namesake in another schema."""
+    rig.follow("CREATE TABLE totals (v int PRIMARY KEY); CREATE SCHEMA scratch; CREATE UNLOGGED TABLE scratch.totals (v int)")
+    deadline = time.monotonic() + 120
+    while "0A000" not in str(attempt(rig.replica, "TABLE scratch.totals")):
+        assert time.monotonic() < deadline, "a wait has run out"
+        time.sleep(0.2)
+    answer = str(attempt(rig.replica, "SELECT v FROM scratch.totals"))
+    assert "0A000" in answer, f"the reader gets {answer}"

@@ -67,6 +67,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
 | Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
+| Status | [The stub of a missing table says that a column does not exist](a-stub-says-that-a-column-is-missing.md) |
 
 ## Unavoidable
 
