@@ -95,6 +95,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A failure to read a table was taken for a stale generated value](failure-to-read-was-taken-for-a-stale-generated-value.md) |
 | Lost data | [A full disk ruined ZooKeeper's log, and acknowledged frames were lost at the next restart](a-full-disk-ruined-zookeepers-log.md) |
 | Lost data | [A head's promotion left out a table whose virtual column has a cast](a-heads-promotion-left-out-a-table-with-a-virtual-column.md) |
+| Lost data | [A large object could be changed on the old source during a switchover](large-object-could-be-changed-on-a-sealed-source.md) |
 | Lost data | [A left-out table's list of changes did not say which row had got a new key](list-of-missed-changes-did-not-pair-a-moved-row.md) |
 | Lost data | [A left-out table's list of changes lacked a `TRUNCATE`, and the rows after it](list-of-missed-changes-lacked-a-truncate.md) |
 | Lost data | [A pause that the source had not noted was lost with the data directory](pause-without-the-source-is-lost-with-the-data-directory.md) |

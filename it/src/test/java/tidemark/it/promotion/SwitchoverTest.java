@@ -27,6 +27,8 @@ import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.bootstrap.inplace.Seal;
 
 /** The scenario {@code switchover} has the load, the clients and the kills. */
 @StartsEarly
@@ -38,6 +40,56 @@ class SwitchoverTest {
       "SELECT pg_relation_filenode(indrelid), pg_relation_filenode(indexrelid) FROM pg_index"
           + " WHERE indisunique AND indrelid::regclass::text ~ '^(orders$|tidemark_data.current_orders_)'";
 
+  /** More than are unlinked in one transaction. The first has pages that cannot be compressed. */
+  private static final String MAKE_LARGE_OBJECTS =
+      """
+      SELECT lo_from_bytea(n, repeat('scan', n)::bytea) FROM generate_series(701, 850) n;
+      SELECT lo_put(701, 9000, string_agg(sha512(int4send(n)), '')) FROM generate_series(1, 100) n;
+      ALTER LARGE OBJECT 701 OWNER TO pg_monitor; GRANT SELECT ON LARGE OBJECT 701 TO PUBLIC;
+      COMMENT ON LARGE OBJECT 850 IS 'signed'
+      """;
+
+  private static final String LARGE_OBJECTS =
+      "SELECT oid, lomowner::regrole, lomacl, md5(lo_get(oid)), obj_description(oid, 'pg_largeobject')"
+          + " FROM pg_largeobject_metadata ORDER BY oid";
+
+  private static final String TRACES_OF_LARGE_OBJECTS =
+      "SELECT oid FROM pg_largeobject_metadata UNION SELECT loid FROM pg_largeobject"
+          + " UNION SELECT objoid FROM pg_description WHERE classoid = 'pg_largeobject'::regclass";
+
+  @SideBySide
+  @Test
+  void notEvenASuperuserChangesALargeObjectOfASealedSourceAndUnsealingBringsItBack()
+      throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
+      Database source = server.createDatabase("scans");
+      source.execute(MAKE_LARGE_OBJECTS);
+      List<String> largeObjects = source.rows(LARGE_OBJECTS);
+
+      Seal seal = new Seal(DatabaseUri.parse(source.uri()));
+      seal.apply("tidemark_absent", false);
+      // An attempt that resumes seals again.
+      seal.apply("tidemark_absent", false);
+      seal.admit();
+      for (String change :
+          List.of("lo_put(701, 0, 'x')", "lo_truncate(lo_open(701, 131072), 0)", "lo_unlink(701)")) {
+        assertThat(refusal(source, "BEGIN READ WRITE; SELECT " + change)).isEqualTo("42704");
+      }
+      assertThat(source.rows("SELECT loid FROM pg_largeobject")).isEmpty();
+
+      source.execute(
+          """
+          BEGIN READ WRITE;
+          SELECT tidemark_switchover.restore_sequences(), tidemark_switchover.restore_large_objects();
+          DROP SCHEMA tidemark_switchover CASCADE;
+          ALTER DATABASE scans RESET default_transaction_read_only;
+          COMMIT
+          """);
+      assertThat(source.rows(LARGE_OBJECTS)).isEqualTo(largeObjects).hasSize(150);
+      assertThat(refusal(source, "SELECT lo_put(701, 0, 'x')")).isEmpty();
+    }
+  }
+
   @SideBySide
   @Test
   void theOldestReleaseSwitchesToTheNewestAndIsAsItWasAfterTheWayBack() {
@@ -45,7 +97,8 @@ class SwitchoverTest {
         Postgres newer = Servers.small(Postgres.Version.NEWEST)) {
       Database first = ShopWorkload.shop(older.createDatabase("shop"));
       Database second = newer.createDatabase("shop");
-      first.execute("CREATE TABLE drafts AS SELECT 7 AS n", "CALL trade(1)");
+      first.execute("CREATE TABLE drafts AS SELECT 7 AS n", "CALL trade(1)", MAKE_LARGE_OBJECTS);
+      List<String> largeObjects = first.rows(LARGE_OBJECTS);
       // The replica's WAL has to be moved past the source's.
       skipWal(first);
       try (Replication replication =
@@ -73,6 +126,7 @@ class SwitchoverTest {
         assertThat(Lsn.parse(over.path("first_lsn").asText())).isGreaterThan(before);
         assertThat(first.rows(FILES)).isEqualTo(files).hasSize(1);
         assertThat(refusal(first, "BEGIN READ WRITE; UPDATE counter SET days = 0")).isNotEmpty();
+        assertThat(first.rows(TRACES_OF_LARGE_OBJECTS)).isEmpty();
         second.execute("CALL trade(3)");
         assertFollows(first, second, "SELECT days, (SELECT count(*) FROM orders) FROM counter");
 
@@ -92,6 +146,8 @@ class SwitchoverTest {
         assertThat(first.rows(SCHEMA)).containsExactlyInAnyOrderElementsOf(schema);
         assertThat(first.rows(FILES)).isEqualTo(files);
         assertThat(first.value("SELECT days, (TABLE drafts) FROM counter")).isEqualTo("4|7");
+        assertThat(first.rows(LARGE_OBJECTS)).isEqualTo(largeObjects);
+        assertThat(second.rows(TRACES_OF_LARGE_OBJECTS)).isEmpty();
         first.execute("CALL trade(5)");
         assertFollows(second, first, "SELECT count(DISTINCT id), sum(twice) FROM events");
         assertThat(back.path("lsn_offset").asText()).isEqualTo("1000000/0");

@@ -74,12 +74,7 @@ final class FormerPrimary {
     dropTheRest();
     session.execute("SELECT tidemark_switchover.restore_sequences()");
     takeOverTypesAndSchemas();
-    if (!config.accepted().has(Accepted.Kind.WITHOUT, Accepted.LARGE_OBJECTS)) {
-      while (session.number(
-              "SELECT count(lo_unlink(oid)) FROM (SELECT oid FROM pg_largeobject_metadata"
-                  + " JOIN tidemark_switchover.large_objects ON id = oid LIMIT 100) some_objects")
-          > 0) {}
-    }
+    while (session.queryBoolean("SELECT tidemark_switchover.unlink_some_large_objects()")) {}
   }
 
   /** Each name gets a view that refuses readers with 40001. */

@@ -61,8 +61,12 @@ public record Seal(DatabaseUri uri) {
     }
   }
 
-  /** Drops the slot of this name, and seals the tables. Clients stay out until {@link #admit}. */
-  public Sealed apply(String installation) throws SQLException {
+  /**
+   * Drops the slot of this name, and seals the tables. Clients stay out until {@link #admit}.
+   *
+   * @param keepsLargeObjects whether they stay as this database's own
+   */
+  public Sealed apply(String installation, boolean keepsLargeObjects) throws SQLException {
     try (Scope scope = new Scope()) {
       SourceStop.connect(scope, uri, Workspace.PURPOSE)
           .session()
@@ -82,6 +86,9 @@ public record Seal(DatabaseUri uri) {
           Sql.template(Seal.class, "unsealed.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
       session.execute(
           Sql.template(Seal.class, "seal-sequences.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
+      if (!keepsLargeObjects) {
+        session.execute(Sql.load(Seal.class, "seal-large-objects.sql"));
+      }
       workspace.flush();
       return new Sealed(
           end,

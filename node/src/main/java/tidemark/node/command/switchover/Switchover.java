@@ -16,6 +16,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.switchover.SwitchoverPhase;
 import tidemark.core.switchover.SwitchoverStep;
+import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
@@ -305,7 +306,8 @@ public final class Switchover {
 
   private void seal() throws SQLException {
     promotion.allow(Moment.BEFORE_OPEN);
-    primary.noteSealed(seal.apply(primary.formerSetup().slot().name()));
+    boolean keepsLargeObjects = config.accepted().has(Accepted.Kind.WITHOUT, Accepted.LARGE_OBJECTS);
+    primary.noteSealed(seal.apply(primary.formerSetup().slot().name(), keepsLargeObjects));
   }
 
   private void startStream() throws Exception {

@@ -15,5 +15,4 @@ BEGIN
     END IF;
     PERFORM setval(s.seqrelid, CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END);
   END LOOP;
-  INSERT INTO tidemark_switchover.large_objects SELECT oid FROM pg_largeobject_metadata ON CONFLICT DO NOTHING;
 END $$

@@ -25,9 +25,13 @@ BEGIN
   END LOOP;
 END $$;
 
--- What the old source had when it was sealed; see seal-sequences.sql.
+-- What the old source had when it was sealed; see seal-sequences.sql and seal-large-objects.sql.
 CREATE TABLE IF NOT EXISTS tidemark_switchover.sequences (id oid PRIMARY KEY, last_value int8, is_called bool, cycles bool);
-CREATE TABLE IF NOT EXISTS tidemark_switchover.large_objects (id oid PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS tidemark_switchover.large_objects (id oid PRIMARY KEY, owner oid, acl aclitem[]);
+CREATE TABLE IF NOT EXISTS tidemark_switchover.large_object_pages (id oid, page int4, data bytea);
+-- Default privileges may have granted them to others.
+ALTER TABLE tidemark_switchover.large_objects ENABLE ROW LEVEL SECURITY;
+ALTER TABLE tidemark_switchover.large_object_pages ENABLE ROW LEVEL SECURITY, ALTER data SET STORAGE MAIN;
 
 -- Puts the sequences that are still there back where they were.
 CREATE OR REPLACE FUNCTION tidemark_switchover.restore_sequences() RETURNS void LANGUAGE plpgsql AS $$
@@ -37,4 +41,29 @@ BEGIN
     SELECT format('ALTER SEQUENCE %s CYCLE', id::regclass)
     FROM tidemark_switchover.sequences JOIN pg_sequence ON seqrelid = id WHERE cycles));
   DELETE FROM tidemark_switchover.sequences;
+END $$;
+
+-- For an operator who makes the sealed source writable again.
+CREATE OR REPLACE FUNCTION tidemark_switchover.restore_large_objects() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO pg_catalog.pg_largeobject_metadata (oid, lomowner, lomacl) TABLE tidemark_switchover.large_objects;
+  INSERT INTO pg_catalog.pg_largeobject (loid, pageno, data) TABLE tidemark_switchover.large_object_pages;
+  TRUNCATE tidemark_switchover.large_objects, tidemark_switchover.large_object_pages;
+END $$;
+
+-- Removes the comments and dependencies of some large objects that were set aside. False if none was left.
+CREATE OR REPLACE FUNCTION tidemark_switchover.unlink_some_large_objects() RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  o record;
+BEGIN
+  FOR o IN
+    DELETE FROM tidemark_switchover.large_objects
+    WHERE id = ANY (ARRAY(SELECT id FROM tidemark_switchover.large_objects ORDER BY id LIMIT 100)) RETURNING *
+  LOOP
+    -- One that has been created with this number since is the replica's own.
+    CONTINUE WHEN EXISTS (SELECT FROM pg_largeobject_metadata WHERE oid = o.id);
+    INSERT INTO pg_largeobject_metadata (oid, lomowner, lomacl) VALUES (o.id, o.owner, o.acl);
+    PERFORM lo_unlink(o.id);
+  END LOOP;
+  RETURN FOUND;
 END $$;
