@@ -79,7 +79,19 @@ Small tables and no load, from 17 to 19, with everything on four cores of a very
 
 Before the promotion ran in parallel batches and marked its unique indexes, 208 tables at 200 transactions a second stopped writes for 11 to 15 s, and *follow* took 50 s.
 
-**There is no figure at the bank's load.** `scenario switchover --size full --variant drill` was started twice on contended machines, and was cut off unfinished after 170 and 300 s. Why it took so long is not known.
+**There is no figure at the bank's load.** `scenario switchover --size full --variant drill` was started twice on contended machines, and was cut off unfinished after 170 and 300 s. The following comes from reading its code, and no run has confirmed it.
+
+| Part | Takes |
+|---|---|
+| Making 500 tables with 2.4 million rows, and their first sync | Not measured |
+| Two warm-ups | 30 s |
+| Two commands | 90 s without any load, by the figures above |
+| Catching up, in *prepare*, *drain* and *follow* and for `verify`'s snapshot | The load of 25,000 transactions a second goes on during *convert*. With a tenth of capacity to spare, those 10 s take 100 s to make up |
+| `verify --rows`, twice | It reads every row, and the load appends more than 37,000 a second |
+
+So two minutes pass before any set-up or backlog counts, and five to ten are likely. No endless wait was found: each catch-up is to a fixed LSN, the drain has five rounds, `verify` four passes,
+and the scenario gives each command ten minutes. But a replica that is slower than the load makes each catch-up longer than the one before.
+The scenario printed nothing until the first command had ended, which looked like a hang. It now names each stage as it begins.
 
 What is left to gain:
 

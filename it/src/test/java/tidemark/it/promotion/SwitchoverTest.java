@@ -72,7 +72,8 @@ class SwitchoverTest {
       seal.apply("tidemark_absent", false);
       seal.admit();
       for (String change :
-          List.of("lo_put(701, 0, 'x')", "lo_truncate(lo_open(701, 131072), 0)", "lo_unlink(701)")) {
+          List.of(
+              "lo_put(701, 0, 'x')", "lo_truncate(lo_open(701, 131072), 0)", "lo_unlink(701)")) {
         assertThat(refusal(source, "BEGIN READ WRITE; SELECT " + change)).isEqualTo("42704");
       }
       assertThat(source.rows("SELECT loid FROM pg_largeobject")).isEmpty();

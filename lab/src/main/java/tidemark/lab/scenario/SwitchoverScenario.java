@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -93,6 +94,7 @@ final class SwitchoverScenario {
         Postgres other = Postgres.start(settings)) {
       Database first = one.createDatabase("bank");
       Database second = other.createDatabase("bank");
+      out.printf("making %,d tables%n", tables);
       CoreEntries core = new CoreEntries(first, tables, scale.pick(1.0, 0.01), scale.rate(), seed);
       first.execute(SwitchingClients.TICKETS);
       play(core, first, second);
@@ -110,6 +112,7 @@ final class SwitchoverScenario {
         LocalCluster cluster = start(first, second);
         SwitchingClients clients = new SwitchingClients(first, second)) {
       List<String> command = new ArrayList<>(List.of("switchover", "--yes", "--json"));
+      out.println("waiting for the first sync");
       cluster.awaitReadable(TIMEOUT);
       clients.startLoad(core, scale.rate(), scale.pick(32, 2));
       Optional<Path> program = PgBouncer.installed();
@@ -164,6 +167,7 @@ final class SwitchoverScenario {
       SwitchingClients clients,
       List<String> command,
       Database to) {
+    out.println(way + ": warming up");
     long entries = clients.entries();
     Wait.sleep(scale.warmUp());
     findings.figure(
@@ -177,7 +181,7 @@ final class SwitchoverScenario {
         variant.equals(KILLS) && (way.equals("over") || scale.size() == Scale.Size.FULL)
             ? killAtEachStep(way, starting, cluster.node("run"), to)
             : starting.get();
-    last.awaitExit(TIMEOUT);
+    awaitExit(way, last, began);
     long ended = System.nanoTime();
     out.print(last.log());
     if (!isDone(to)) {
@@ -206,6 +210,23 @@ final class SwitchoverScenario {
         .forEach(
             verdict ->
                 findings.promise(way + ": verify's verdict", verdict.equals("same"), verdict));
+  }
+
+  /** Names each step that it sees, since the command takes minutes at the full size. */
+  private void awaitExit(String way, ChildProcess command, long beganNanos) {
+    AtomicInteger named = new AtomicInteger(-1);
+    Wait.until(
+        TIMEOUT,
+        () -> {
+          int step = stepOf(command);
+          if (step > named.getAndSet(step)) {
+            out.printf(
+                "%s: %s, after %.0f s%n",
+                way, STEPS.get(step), (System.nanoTime() - beganNanos) / 1e9);
+          }
+          return !command.isAlive();
+        });
+    command.awaitExit(Duration.ZERO);
   }
 
   /** A step may pass before its kill, and the last attempt may finish. Returns that attempt. */

@@ -306,7 +306,8 @@ public final class Switchover {
 
   private void seal() throws SQLException {
     promotion.allow(Moment.BEFORE_OPEN);
-    boolean keepsLargeObjects = config.accepted().has(Accepted.Kind.WITHOUT, Accepted.LARGE_OBJECTS);
+    boolean keepsLargeObjects =
+        config.accepted().has(Accepted.Kind.WITHOUT, Accepted.LARGE_OBJECTS);
     primary.noteSealed(seal.apply(primary.formerSetup().slot().name(), keepsLargeObjects));
   }
 
