@@ -227,16 +227,17 @@ class MonitoringTest {
                 .shape(ClusterShape.parse("coordination+queue+capture+gate,2xapply"))
                 .set("tls.dir", "certs")
                 .start()) {
-      Database head = main.heads().get(0).database();
+      Database firstHead = main.heads().get(0).database();
       Database remote = far.copies().get(0).database();
       URI page = serve(cluster);
       eventually(() -> assertThat(get(page, "readyz?site=remote").statusCode()).isEqualTo(200));
       eventually(() -> assertThat(get(page, "readyz").statusCode()).isEqualTo(200));
       eventually(
-          () -> assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE up")).hasSize(3));
+          () -> assertThat(firstHead.rows("SELECT name FROM tidemark.nodes WHERE up")).hasSize(3));
 
       cluster.node("apply2").kill();
-      assertOnlyTheRemoteSiteWaits(source, cluster, page, head, remote);
+      assertOnlyTheRemoteSiteWaits(source, cluster, page, main, remote);
+      // It is the spare, or becomes it.
       main.heads().get(1).postgres().kill();
       eventually(
           () -> assertThat(status(page).warnings()).anyMatch(text -> text.contains("spare head")));
@@ -245,18 +246,30 @@ class MonitoringTest {
       cluster.node("queue1").kill();
       eventually(() -> assertThat(watch.log()).contains("no gate is running"));
       assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
-      assertThat(head.value(STATE)).isEqualTo("down");
+      assertThat(firstHead.value(STATE)).isEqualTo("down");
     }
   }
 
+  /** The gate leaves a head that is slow to answer, and a spare's state is always "waiting". */
+  private static Database activeHead(Site site, LocalCluster cluster) {
+    List<Database> readable =
+        site.heads().stream()
+            .map(Site.Server::database)
+            .filter(head -> "t".equals(head.value("SELECT readable FROM tidemark.status")))
+            .toList();
+    assertThat(readable).as(cluster::logTails).hasSize(1);
+    return readable.get(0);
+  }
+
   private static void assertOnlyTheRemoteSiteWaits(
-      Database source, LocalCluster cluster, URI page, Database head, Database remote) {
+      Database source, LocalCluster cluster, URI page, Site main, Database remote) {
     try (ReplicaLock lock = ReplicaLock.onRow(remote, "holds", 7)) {
       source.execute("UPDATE holds SET v = 1");
       eventually(
           () -> {
             assertThat(remote.value("SELECT summary FROM tidemark.status"))
                 .contains("pid " + lock.pid());
+            Database head = activeHead(main, cluster);
             assertThat(head.value(STATE))
                 .as(
                     () ->
