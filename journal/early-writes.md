@@ -105,6 +105,8 @@ Updates of `accounts` were waiting for a buffer's lock or for WAL in 44% of thei
 ## Not done
 A new capture [still decodes and queues the transaction again](bugs/large-transaction-is-decoded-again-after-a-failover.md). A stream is not adopted if it commits
 with fewer changes in chunks than the orphan has, nor after a change of decoder, which is an abort to the workers.
+A lost physical connection leads to such a change: the next stream begins with the walsender, and the physical decoder returns 0.2 to 0.4 s later (three runs).
+If the walsender's stream has adopted the rows by then, they are revoked with it. The remedy would be to let a reconnection keep the physical decoder's head start.
 
 An index that is created just after a rollback is built on rows that are yet to be revoked. If its expression fails on one, it is tried again every 2 s until they are gone.
 The full-size `rollbacks` and `spares` scenarios, 50 million rows, and the times of readers during a batch were not measured.

@@ -10,9 +10,11 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -72,11 +74,16 @@ class EarlyWritesTest {
   }
 
   private static void play(Pairing pairing, Play play) throws SQLException {
+    play(pairing, UnaryOperator.identity(), play);
+  }
+
+  private static void play(Pairing pairing, UnaryOperator<LocalCluster.Builder> choices, Play play)
+      throws SQLException {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
 
-      try (Pairing.Running running = pairing.start(source, EarlyWritesTest::planned)) {
+      try (Pairing.Running running = pairing.start(source, it -> choices.apply(planned(it)))) {
         running.replication().catchUp();
         Rig rig = new Rig(running.replication(), running.copies());
         play.on(rig);
@@ -127,11 +134,17 @@ class EarlyWritesTest {
         });
   }
 
+  /**
+   * With "auto", a lost connection is followed by a change of decoder, after which the rows may be
+   * written again.
+   */
   @SideBySide
-  @Test
-  void aSavepointTakesBackItsOwnRowsAndANewCaptureNone() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"logical", "auto"})
+  void aSavepointTakesBackItsOwnRowsAndANewCaptureNone(String decoding) throws SQLException {
     play(
         Pairing.NEW_TO_OLD,
+        cluster -> cluster.set("decoding", decoding),
         rig -> {
           Replication replication = rig.replication();
           Database replica = replication.replica();
@@ -157,9 +170,11 @@ class EarlyWritesTest {
             replication.assertSameAfter("INSERT INTO other VALUES (1)");
             open.execute("UPDATE big SET v = v * 2 WHERE k > 20000; COMMIT");
             replication.assertSame();
-            assertThat(replica.rows(row))
-                .as("a row that was written before the new capture")
-                .isNotEmpty();
+            if (decoding.equals("logical")) {
+              assertThat(replica.rows(row))
+                  .as("a row that was written before the new capture")
+                  .isNotEmpty();
+            }
           }
         });
   }
