@@ -87,3 +87,16 @@ def rename_under_a_view_with_a_locked_table(rig):
     rig.source.stop()
     said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri)[1]
     assert "--accept-old-grants" not in said, said
+
+
+@expected_to_fail("a-promoted-table-ignores-as-of", fails_with=r"at the cut-off it gave \[\(2,\)\]")
+@case()
+def promoted_table_ignores_as_of(rig: Rig) -> None:
+    """A session connects after the promotion, and names a cut-off that the replica had."""
+    rig.follow("CREATE TABLE books AS SELECT 1 AS n")
+    rig.source.sql("SELECT tidemark_cutoff.create('eod')")
+    rig.source.sql("UPDATE books SET n = 2")
+    promote(rig)
+    with contextlib.closing(session(rig.replica)) as reader:
+        answer = attempt(reader, "SET tidemark.as_of = eod; TABLE books")
+    assert answer != [(2,)], f"at the cut-off it gave {answer}"

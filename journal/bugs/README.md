@@ -6,6 +6,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Wrong answer | [A promoted table ignores `tidemark.as_of`](a-promoted-table-ignores-as-of.md) |
 | Wrong answer | [A revert can splice two histories into a logical replication stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [An open cursor follows a change of `tidemark.as_of`](a-cursor-follows-a-change-of-as-of.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |

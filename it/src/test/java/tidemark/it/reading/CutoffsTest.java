@@ -212,6 +212,43 @@ class CutoffsTest {
     }
   }
 
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void aPromotionEndsTheirReadersAndGivesNewOnesNoLsn(Pairing pairing) throws SQLException {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE books AS SELECT 1 AS n");
+      try (Pairing.Running running = pairing.start(source, cluster -> cluster)) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        source.execute("SELECT tidemark_cutoff.create('eod')", "UPDATE books SET n = 2");
+        replication.catchUp();
+        Database replica = replication.replica();
+        try (Connection atCutoff = replica.connect();
+            Connection pinned = replica.connect();
+            Connection atPresent = replica.connect()) {
+          String inParallel =
+              "SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')";
+          assertThat(answer(atCutoff, inParallel + "; SET tidemark.as_of = eod; TABLE books"))
+              .isEqualTo("1");
+          assertThat(answer(atCutoff, "SELECT tidemark.consistent_lsn()")).contains("/");
+          assertThat(answer(pinned, "SELECT tidemark.pin()")).contains("/");
+          assertThat(answer(atPresent, "TABLE books")).isEqualTo("2");
+
+          finish(replication.cluster().command("promote", "--yes"), 0);
+
+          assertThat(atCutoff.isValid(0)).isFalse();
+          assertThat(pinned.isValid(0)).isFalse();
+          assertThat(answer(atPresent, "SELECT tidemark.consistent_lsn()")).contains("/");
+          assertThat(
+                  answer(atPresent, "SET tidemark.as_of = eod; SELECT tidemark.consistent_lsn()"))
+              .isEqualTo("55000");
+        }
+      }
+    }
+  }
+
   /** Returns the books at its commit. Its rows are written before that, under tags. */
   private static String closeWithABatch(Pairing.Running running, String name) throws SQLException {
     Database source = running.replication().source();

@@ -150,7 +150,16 @@ final class PromotionPlanner {
     steps.require(
         ConversionPhase.CONVERT,
         "tidemark.consistent_lsn()",
-        "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn + %d"
+        """
+        CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn
+          LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+        BEGIN
+          IF current_setting('tidemark.as_of', true) <> '' THEN
+            RAISE 'a promoted database has no cut-offs or pins' USING ERRCODE = '55000',
+              HINT = 'Use another site, or run RESET tidemark.as_of.';
+          END IF;
+          RETURN '%s'::pg_lsn + %d;
+        END $$"""
             .formatted(lsn, server.session().number("TABLE tidemark.lsn_offset")));
     new ConversionPlanner(server.session(), promotedTables, steps).plan(Optional.of(closed));
     List<Session> shards = chosen.copies().stream().map(SiteServer::session).toList();

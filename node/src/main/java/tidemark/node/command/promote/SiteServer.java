@@ -353,9 +353,11 @@ final class SiteServer {
 
   /**
    * Waits briefly for the snapshots that are open now to end, and then terminates their sessions.
-   * They would see the tables as they were before the rewind, with no view to hide that.
+   * They would see the tables as they were before the rewind, with no view to hide that. Sessions
+   * that have used a cut-off or pin are terminated at once, since they would go on at the present.
    */
   void awaitOrEndReaders() throws SQLException, InterruptedException {
+    end(session, session.texts(Sql.load(SiteServer.class, "readers-of-cutoffs.sql")));
     String open =
         """
         SELECT pid || ' ' || virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)

@@ -90,9 +90,17 @@ BEGIN
 END $$;
 
 -- What tidemark.lsn() gives while tidemark.as_of is set. The reader's snapshot has the cut-off only if it has its rows.
-CREATE FUNCTION tidemark.as_of_lsn(consistent int8) RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE
-RETURN CASE WHEN consistent > 0 AND tidemark.require_direct_policies(current_user)
-  THEN tidemark.find_cutoff(current_setting('tidemark.as_of'), consistent) ELSE consistent END;
+-- Promoted tables ignore the setting. The lock, which pins nothing, tells a promotion to end this session.
+CREATE FUNCTION tidemark.as_of_lsn(consistent int8) RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  PERFORM pg_try_advisory_lock_shared(tidemark.key_of_pin(0));
+  IF to_regclass('tidemark.promotion') IS NOT NULL THEN
+    RAISE 'a promoted database has no cut-offs or pins' USING ERRCODE = '55000',
+      HINT = 'Use another site, or run RESET tidemark.as_of.';
+  END IF;
+  RETURN CASE WHEN consistent > 0 AND tidemark.require_direct_policies(current_user)
+    THEN tidemark.find_cutoff(current_setting('tidemark.as_of'), consistent) ELSE consistent END;
+END $$;
 
 -- A pin is a shared advisory lock, since a read-only session can take one, and it ends with the session.
 CREATE FUNCTION tidemark.key_of_pin(lsn numeric) RETURNS int8 LANGUAGE sql IMMUTABLE PARALLEL SAFE
@@ -122,6 +130,7 @@ DECLARE
   pinned pg_lsn;
 BEGIN
   PERFORM tidemark.unpin();
+  PERFORM tidemark.as_of_lsn(0); -- A promotion may come before the first read.
   earlier := tidemark.key_of_pin(tidemark.consistent_lsn() - '0/0' - (TABLE tidemark.lsn_offset));
   PERFORM pg_advisory_lock_shared(earlier);
   SELECT '0/0'::pg_lsn + tidemark.lsn() INTO pinned;
