@@ -1,20 +1,21 @@
 # Status
 
-What is met, missed and not attempted since the first release, `c980b8b9`. [The index of bugs](bugs/README.md) has 629 fixed, 61 open and 5 unavoidable.
+What is met, missed and not attempted since the first release, `c980b8b9`. [The index of bugs](bugs/README.md) has every entry.
 
 ## Do first
-1. **End the new wrong answer:** carry casts and operators, and deny whatever may still [mean something else](bugs/a-carried-definition-can-mean-something-else.md). Memberships of roles do not follow either.
-2. **Make `auto` the default.** Logical decoding cannot keep up with `core`. Still missing: the whole suite with `TIDEMARK_LAB_DECODING=auto`, 20 clean minutes of the fuzzer, and a rule for unknown minor releases.
-4. **Trace "channel 0 cannot go on: No value present".** In the promise check it stopped a spare copy, which was then rebuilt by itself. It had just waited for the collector. A guess: `CatalogVersions.sweep` deleted the last catalog that was shown, while views were deferred.
-5. [What DDL and a start cost](what-ddl-and-a-start-cost.md), which decides `core`'s p99 and a fifth of each drain. Then capture's ordering thread.
-6. One job that fills tables from a snapshot, for rewrites and resyncs.
+1. **End what is open** in the next section, and get `.ci/run` to pass whole.
+2. **Time a switchover** at the bank's load. Its full-size drill has never finished.
+3. **The start,** a third or more of each drain: overlap the source's check and the first look with taking the queues over. Then [the JVM's pauses in a drain](draining.md), and `core`'s heavy group of channels.
+4. [Partitioned storage](partitions-for-readers.md). It would bring pruning, and end the work for each partition at a roll.
+5. One job that fills tables from a snapshot.
 
 ## No known lost row or wrong answer
 | Goal | State |
 |---|---|
-| No open bug that loses data | **Met** |
-| No open wrong answer, but for DDL that fires no trigger | **Missed by two.** [A carried definition can mean something else](bugs/a-carried-definition-can-mean-something-else.md), and in a policy show more rows: **that is new, and on by default.** [A source that is reverted with its memory can splice the stream](bugs/a-revert-can-splice-the-replication-stream.md). It takes three coincidences at once. Only a second reading of all WAL would end it, so it does not count as unavoidable. With the physical decoder its window is about 30 ms wider |
-| [DDL that fires no trigger](bugs/ddl-that-the-look-at-the-catalogs-misses.md) | Narrowed, and refused where the triggers are off by default. The physical decoder ends the rest, but is not the default |
+@OPEN@
+| [A reverted source splices the stream](bugs/a-revert-can-splice-the-replication-stream.md) | Ended for the physical decoder, by reading live WAL twice. Readers can get a few milliseconds of the spliced history before capture stops. **Open under logical decoding** |
+| [DDL that fires no trigger](bugs/ddl-that-the-look-at-the-catalogs-misses.md) | Ended for the physical decoder. **Open for what a walsender decodes,** as just after a lost connection |
+| [Carried definitions mean the same](same-meaning.md) | **Met,** but a change of roles arrives a second late. `SUPERUSER`, `BYPASSRLS` and `pg_read_all_data` go by the replica's roles, and `to_regclass()` by its catalogs |
 | Each proof of "unavoidable" is checked independently | **Met.** Of six, one was rejected (the splice), and one had a part that was then fixed. For stored generated columns the proof holds only under logical decoding |
 | `accept`, and the refusals of types, a plain role, another locale, `fsync = off`, poolers and mistaken patterns | **Met** |
 | Sites wait by default, upgraded ones too; a promotion takes no choice by itself | **Met** |
@@ -44,48 +45,44 @@ What is met, missed and not attempted since the first release, `c980b8b9`. [The 
 `./run-tests NAME` builds and runs single tests, `mvn test` tries a few seeds, and only `mvn verify` does the full search. **The quick loop has no figure from a quiet machine,** so its goal is not shown to be met.
 
 ## Speed
-[Performance](../docs/performance.md) has three runs beside a standby and the old code. Any figure below is **one run,** on a quiet machine unless marked † for a busy one.
+[Performance](../docs/performance.md) has the repeated runs beside a standby. Any other figure below is **one run,** on a quiet machine unless marked † for a busy one.
 
 ### Capture
 | Goal | State |
 |---|---|
-| The physical decoder supplies the rows, and [follows the catalogs](wal-catalogs.md) | **Met** on one node. Another capture node has no stored catalogs, so a walsender decodes its backlog up to the last DDL |
-| `auto` is the default | **Missed.** It exists, and about 18 test classes ran on it |
-| Eight ways to a wrong row | Six are closed. Minor releases get only a strict check of each record. Barriers agree, but do not have one source |
-| No difference on the regression scripts | **Met** live, on 15 to 19: 4.58 million changes, five scripts left out. Not as a backlog. Three of the 28 aimed cases still hand over |
-| 20 minutes of the fuzzer | **Missed:** 4 of 12 rounds were clean. Five met a fault of the fuzzer's, and three a stop on the replica, of which two are fixed |
-| 1.5 million rows/s into the queues | **Missed:** 0.3 to 0.39 †; the batch 0.64 to 0.86 † |
-| p50 1.5 ms to the frame | 1.0 at the bank's load; 2.3 to 2.8 †. Not measured on 2,000 tables |
-| [No round trip](one-way.md) | **Met** for the physical decoder above 40 commits a second. **Missed** for logical: one of 0.3 ms, which is no watermark of the gate |
-| A start in 2.5 s on `core` | **Missed:** 5.1 s physical, 8.0 logical |
-| Logical: p99 100 ms on `bank` | **Missed:** 205 to 613 ms in three runs, and **no better than the old code's** 103 to 511 |
-| The source's rate; logical backlogs; rows of `CREATE TABLE AS`; a frame encoded once | Not attempted |
+| [`auto` is the default](the-default-decoder.md), and every capture node has the catalogs | **Met.** A minor release above `CheckedReleases` gets logical decoding, so **that list must be raised each quarter** |
+| No difference on the regression scripts | **Met** on 15 to 19, live and as a backlog: 4.59 million changes, five scripts left out. Three of the 28 aimed cases still hand over |
+| 20 minutes of the fuzzer | **Missed, and the default changed all the same.** 25 live minutes found one stop on the replica, since fixed. 20 with backlogs found that an old snapshot reads a view that took a table's name; the fuzzer now allows that. Neither was the decoder's. One round ran on [the new path of rows](rows-in-runs.md) |
+| 1.5 million rows/s into the queues on 4 cores | The batch 1.89. **Missed** on `bank`: 0.72, and 1.2 on 32 cores. `core` was not measured |
+| p50 1.5 ms to the frame | **Missed:** 3.2 from the generator. Not measured on 2,000 tables |
+| [No round trip](one-way.md) | **Met** for the physical decoder above 40 commits a second. **Missed** for logical: one of 0.3 ms |
+| A start in 2.5 s on `core` | **Missed:** @START@ |
+| Logical: p99 100 ms; 500,000 rows/s | **Missed:** 0.2 to 1.6 s on `bank`, and 270,000. It cannot keep up with `core` |
+| 95% of the source's rate | **Missed:** 0.85 of its rate alone, where a standby leaves 1.01. What the second reading adds is not measured |
+| Rows of `CREATE TABLE AS`; a frame encoded once | Not attempted |
 
 ### Apply
 | Goal | State |
 |---|---|
-| `bank` 10 / 25 ms on 2.3 cores | **Missed:** 19 / 46 ms physical by the worst of three runs, on 4.4 cores with the checker's 0.7 |
-| `core` p99 50 ms on 6 cores | **Missed** from PostgreSQL: p50 41 ms and p99 1.1 s by the worst of three, on 7.7 cores; logical 10 to 18 s. From the generator, which has no DDL: 16 / 43 ms † |
-| 2,000 tables: 100 ms, 1 GB | 55 ms and 0.8 to 1.03 GB from the generator †. Not run from PostgreSQL |
-| Twice a standby's drain | **Missed:** 0.89 times on `bank` and 0.66 on `core`, by the worst of three short drains. Longer ones gave 538,000 rows/s for 10 million of `bank`, and 213,000 on `core`. From the queues alone 911,000, where WAL insertion is the limit |
-| Four times the load | p99 98 ms on `bank` from the generator, but for 10 s †. `core` was not run |
+@APPLY@
+| 2,000 tables: 100 ms, 1 GB | 88 ms and 992 MB, in 8 s without DDL. A drain takes more memory |
+| Four times the load | p99 47 ms on `bank` from the generator, but for 7 s. `core` was not run |
 | 2,000 updates beside a large value | [**Missed:**](bugs/an-update-copies-its-rows-large-values.md) 2.6 s † |
-| First start 15 s, restart 5 s | **Missed:** 18 to 29 s, and 5.4 to 5.8 s † |
-| One progress row; reading ahead on cold data | [Tried](channel-groups.md) and [not built](statements.md) |
+| First start 15 s, restart 5 s | **Missed:** 18 to 29 s †, and 5.6 s on 500 tables |
+| Data that is not in memory | 0.24 of a standby's rate † |
+| In-step mode, the cap, a stall and shards on `core` | No wrong read, on 200 tables at 1,500 transactions a second † |
 
-In-step mode, throttling, the 30 s stall and shards were not run on `core`. Apply may now take two thirds of the lock table, and GIN searches scan undo; neither cost was measured.
+From the queues alone apply drains 1.05 million rows/s of `bank` and 420,000 of `core`. Larger batches raised the JVM's pauses from 6% to 31% of that time. [DDL has a limit of its own](what-ddl-and-a-start-cost.md#under-load).
 
 ### The batch
 | Goal | State |
 |---|---|
-| Worst lag 1 s; p99 150 ms while open | **Missed:** 1.07 s and 176 ms on `bank`, physical. Logical 18.9 s †. `core` 16.6 s †, with 66 refused reads that were not traced |
-| Aborts, savepoints, kills with spares | Right at the small size, where three time goals were missed from PostgreSQL. No figure at full size |
-| A new capture resumes | **Partly.** The replica keeps its rows, but capture decodes and queues all again |
-| Readers within 1.5 times | Not measured. **Every view pays for the tags, also with no batch:** on a stripped view, a sum 29% and a prepared look-up 16 µs |
-| A rewrite within twice the source's time | **Not attempted:** 24 s for the source's 3.9 †. The 260 s beside a report were not looked into |
-| 50 million rows; the new faults in the promise check | Not attempted |
-
-[Some changes are still staged](early-writes.md). Early writes have no test with prepared transactions, a plain role, or a promotion after `resync --all`.
+| Worst lag 1 s; p99 150 ms while open | @BATCH@ **Missed** on `core`: 2.2 s and 1.3 s, where it was 34 s. Logical 18.9 s † |
+| Aborts, savepoints, kills with spares | Right at the small size. No figure at full size |
+| A new capture resumes | **Not built.** The replica keeps its rows, and capture decodes and queues all once more |
+| [A rewrite](resync-speed.md) within twice the source's time | 17.8 s for the source's 12.8, beside a report of 15 s. **Not shown** beside one of ten minutes: 142 s for 8 †. The cause of the 260 s is fixed |
+| One job that fills tables | **Not built** |
+| 50 million rows; readers meanwhile | Not measured |
 
 ## Ordinary failures
 All five classes heal by themselves. The figures are single runs at 300 to 1,500 transfers a second †; none is at the bank's load.
@@ -106,32 +103,49 @@ All five classes heal by themselves. The figures are single runs at 300 to 1,500
 ## Reports
 | Goal | State |
 |---|---|
-| [Views, functions, grants and policies follow](carried-definitions.md) | **Built,** for a server and the active head, with the open wrong answer above. Seven of pagila's eight views are equal; the materialized one is reported |
+| [Views, functions, grants and policies follow](carried-definitions.md) | **Met.** Of 228 views and tables with row security in real schemas, 30 refuse some role, and five differ: by the clock, a catalog, or an unordered aggregate |
 | One mechanism with the promotion | **Missed.** A promotion withdraws what was carried, and makes it again |
-| [Pruning](partitions-for-readers.md) within 3 times | **Missed:** 28 ms for the source's 1.9, on 90 partitions. Only by constants, and all are locked |
-| JIT; indexes | JIT is off. Indexes on users' functions are still left out |
-| Attaching and detaching end no reader | On a single server, unless a user's view is on the parent. A next statement may get 40001 |
-| A cheaper view; cut-offs; export; the regression database; 200 readers | Not attempted |
+| [Pruning](partitions-for-readers.md) within 3 times | **Missed:** 204 ms for the source's 0.03 on 1,095 partitions †, and all are locked |
+| [Twice the look-ups](cheaper-view.md) | **Missed:** 1.3 times the first release's if prepared, and **0.85 times** if not † |
+| Scans within 1.5 times | **Missed:** 1.6 to 2.7, and `count(*)` 5.8 †. A join under row security cannot use indexes |
+| A roll of partitions ends and refuses no reader | On a single server. Not on heads, under a user's own view, or in an open `READ COMMITTED` transaction. It takes 1.4 to 2 s at 1,095 partitions † |
+| Indexes on users' functions; declared ones after a rebuild | Not attempted |
+| [Cut-offs and pins](cutoffs.md), [export](export.md), the read-only default | **Built.** A promotion or a rebuild from the source loses cut-offs, and the status does not show them |
+| Reads at a cut-off within 3 times | 1.05 to 1.6 after all rows had changed. None was 30 minutes old |
+| 200 readers and two reports | For 45 s: p99 98 ms with pins, 1.4 s with `REPEATABLE READ`, none refused. Undo was **not yet flat** |
+| Heavy reports beside a standby | p99 703 ms and none cancelled, while the source's commits took 676, which was not traced. A standby: 11 ms with feedback; 37 s and 1,507 cancelled without |
 
-A join on a table with row security cannot use its indexes.
+## Switching over
+| Goal | State |
+|---|---|
+| [A quick promotion](quick-promotion.md) | 1.9 and 3.0 s without writes on 500 tables, and 5.0 on 2,000, by the command's messages. About 20 s for a table of 730 partitions † |
+| A lost source amid the batch, 15 s | 10.4 s with 1.4 of 5 million rows written. Later in the batch it would miss |
+| A state machine; less code; `--dry-run` and warnings | Built, with a small simulation of its own. The code **grew** by 1,900 lines |
+| [Over and back](switchover.md), killed at every step, with other sites | **Met** under a light load, also between 15 and 19. It needs superusers, edits system catalogs, and refuses sharded sites and cut-offs |
+| 3 s and 5 s at the bank's load | **Not measured:** the drill was cut off twice on contended machines. With no load 2.8 s and **12.1 s** † |
+| `pg_dump` is as it was | **Partly.** A domain's `NOT NULL` becomes a check, and what was kept for excluded objects comes back twice |
 
 ## Not attempted
-Switchover, growth, the proofs on separate machines, and the new order of the manual. `core` and `node` grew by another 14,000 lines.
+Growth, the proofs on separate machines, and the new order of the manual. `core` and `node` have grown by about 33,000 lines since the first release.
 
 ## What was run
 | What | On | Result |
 |---|---|---|
-| `.ci/run`, on an overloaded machine | `a927e014` | **Failed** in 4 of 1,419 integration tests; the linters and all other tests passed. Two were bugs, [of locks](bugs/publishing-released-names-twice.md) and [of a poll](bugs/a-name-that-was-freed-at-once-stayed-empty.md), and are fixed. `BenchTest` and the scenario `queue-last-witness` missed their own preconditions at a load average of about 200, and are unchanged |
-| The integration tests again | `1899389b` | Stopped after `BenchTest`, all scenarios and 109 of about 190 other classes had passed. `PhysicalDecodingTest.autoTakesIt…` failed: a physical walsender was still there just after the handover. It now waits for that to go, which is laxer, was not traced, and was not read independently. The tests of the two bugs passed separately. **`.ci/run` has not passed whole on this code** |
-| The cases of the open bugs | Before those two fixes | 78 of 78 as expected |
-| [The promise check](../docs/promises.md), with doubled time limits | `4b1b84a2`, `85d8c47a` | No wrong read of 107,074, and no loss. Promises 12, 22 and 43 break as known. **1, 8, 54 and 74 broke anew,** and have [no entry or case](promise-checks.md) |
+@RUN@
 
-Each new mechanism was attacked once by someone who had not written it. That found the wrong answers in carried definitions, a false report of lost WAL, and a crash in the search of a backlog. The handling of failures and
-the collector were **only read,** and nobody attacked the grouping of one transaction's drops. No fix was attacked in turn.
+Each new mechanism was attacked once by someone who had not written it. That found wrong answers in carried definitions and at cut-offs, and unsealed sequences in a switchover. The switchover, the handling of failures and
+the collector were **only read.** No fix was attacked in turn.
 
-Not run: more seeds than the suite's, and the random plans against the views' guards. The simulation's random stream has moved, so seeds that once found bugs now play other runs.
+Not run: more seeds than the suite's, a long run of the random plans, and most data tests under logical decoding since the default changed. The simulation's random stream has moved, so seeds that once found bugs now play other runs.
 
 ## Changed tests
+With the new default decoder, cut-offs and the switchover:
+- **Laxer:** `AnyDataTest.valuesOfAHundredMegabytesArrive` timed out twice under overload, and now has its time for each commit. The promise check counts a `setval` only if the next commit was promoted.
+  The fuzzer ignores a name that has become a view. `SwitchoverTest.rowsOnceOpen` waits out 42501, which it no longer needs.
+- **Changed after a failure:** races in `UnreportedHistoryTest`, `RestoredShardedSiteTest`, `UnfitSourceTest` and `ScenarioRun.awaitLsn`; `WalDecoderFuzzTest` loads its classes first. `DefaultPrivilegesTest` and `SafeDropTest` list more.
+- Tests of what only a walsender does are pinned to it. Small tables are scanned in a promotion, so few tests reach the code that spares the scan.
+@REVIEW@
+
 With the work on speed, failures and reports:
 - **Laxer:** `PhysicalDecodingTest` no longer asserts that a wrong value is never visible, since the audit is by samples. The decoders' comparison leaves out three fields that capture does not read. `ReadLimitsTest` waits out 40001.
   `InstalledSchema` ignores one parent's floor. The fuzzer skips carried views.
@@ -150,9 +164,13 @@ With the fixes before it, each change was read independently, and three lost che
 - `RestoredShardedSiteTest.aCopyOfAnotherHistory…` failed twice under load with a lost row. That was [a fault of the system](bugs/a-copy-amid-a-lost-commit-handed-over-its-row.md), and is fixed.
 
 ## Noticed, with no entry or case
-- By reading: a commit that is open across a renamed label or a changed publication can decode differently the second time. A crash just after it would pass for a restored source, and stop capture. If the queues are lost in such a
+- Failed once under overload, and not traced: `VerifyTest.aSpareHead…`, and `PhysicalDecodingTest.aRestart…` with useless stored catalogs. `ClosedTablesTest` and `StoppedSourceTest` each lost a process, perhaps to a stray signal from a timing script.
+  `OversizedMessageTest` may be near the edge of its heap.
+- `check` does not count the three or four walsenders that physical decoding needs. A huge row in an open transaction can make that decoder take over and give up again and again. Something leaves `native*` files in the temporary folder.
+- At a cut-off, a view that looks access rights up in a table sees that table's past. `verify` takes 50 ms a table, one at a time.
+- By reading, under logical decoding: a commit that is open across a renamed label or a changed publication can decode differently the second time. A crash just after it would pass for a restored source, and stop capture. If the queues are lost in such a
   crash, a copy that is away and ahead needs an operator.
-- By reading: an index that is made just after a batch's rollback can fail on rows that are not yet revoked, and be left out. A server that restarts amid the commit that first passes a quarantined table may refuse readers until that opens.
+- By reading: a server that restarts amid the commit that first passes a quarantined table may refuse readers until that opens.
 - `ChangedSiteTest.aCopyThatIsBehind…` failed once under load, for no known reason. A node that was demoted for slowness shows a problem for ten minutes.
 - The tellers of `core` make the source log a warning about `SET LOCAL` a thousand times a second, beside a standby too.
 - TimescaleDB makes no hypertable of a table that Tidemark has published. Citus was not tried. Beside unpublished inserts, an HNSW search found 7 of the same 10 rows.
