@@ -284,3 +284,33 @@ cd journal/experiments/early-figures
 ../../../tidemark plot --title 'Draining a backlog on the source, rows/s' drain/rows_per_second drain.jsonl baseline-drain.jsonl > drain.svg
 ../../../tidemark plot --title 'Draining a backlog that has been received, rows/s' queued/rows_per_second drain.jsonl > queued.svg
 ```
+
+## Both decoders, before the physical one was the default
+As in [performance.md](../docs/performance.md), but with shorter backlogs, and 26 s of `core`. The old code, which is the first release with its bugs fixed, ran in turn with `4a7ed259`. A drain includes capture's start. The replica's cores include the checker's reads.
+
+Each cell lists the three runs in order, with the worst in bold where they differ.
+
+| Workload | Replicator | Lag p50, ms | Lag p99, ms | Worst lag, ms | Seconds above 1 s | Source's commit p99, ms | Replica's cores |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `bank` | Old code (`1b95402f`) | **85.9** / 47.0 / 32.2 | 209 / **511** / 103 | 228 / **534** / 121 | 0.0 / 0.0 / 0.0 | **12** / 10 / 10 | **4.6** / 4.5 / 4.1 |
+| `bank` | Logical (the default) | 32.3 / **272.9** / 35.5 | **613** / 565 / 205 | **638** / 581 / 222 | 0.0 / 0.0 / 0.0 | 9 / **17** / 10 | 3.8 / **4.4** / 4.0 |
+| `bank` | Physical | 15.2 / **19.0** / 18.0 | 30 / **46** / 38 | 60 / **63** / 57 | 0.0 / 0.0 / 0.0 | 8 / 10 / **13** | 3.7 / **4.4** / 4.1 |
+| `bank` | Standby | 2.7 / 2.6 / **2.9** | 7 / 8 / **11** | 17 / 17 / **24** | 0.0 / 0.0 / 0.0 | 7 / 7 / **9** | 1.1 / 1.1 / 1.1 |
+| `core` | Old code (`1b95402f`) | 14,467.1 / **21,168.1** / 15,597.6 | 18,235 / **25,936** / 18,612 | 18,530 / **26,132** / 18,776 | 40.7 / **49.3** / 40.7 | 1,073 / **1,466** / 1,040 | **14.1** / 13.4 / **14.1** |
+| `core` | Logical (the default) | 6,971.4 / 6,975.5 / **15,614.0** | 10,117 / 10,920 / **17,711** | 10,289 / 11,092 / **17,793** | 30.5 / 31.0 / **42.9** | 58 / 71 / **1,802** | 6.7 / **7.0** / 5.1 |
+| `core` | Physical | 38.2 / **41.1** / 36.3 | 1,079 / **1,139** / 946 | 1,203 / **1,235** / 1,117 | **0.7** / 0.6 / 0.1 | **89** / 36 / 61 | 7.6 / **7.7** / 7.4 |
+| `core` | Standby | 3.2 / 3.1 / **3.3** | **47** / 14 / 16 | **121** / 119 / 86 | 0.0 / 0.0 / 0.0 | **45** / 16 / 18 | 1.4 / 1.4 / 1.4 |
+
+| Workload | Replicator | Backlog, million rows | Drain, thousand rows/s | Seconds | Of which start-up | Replica's cores |
+|---|---|--:|--:|--:|--:|--:|
+| `bank` | Old code (`1b95402f`) | 4.8 | 343 / **337** / 374 | 14.0 / **14.2** / 12.8 | 3.8 / **3.9** / 3.3 | 7.6 / **7.7** / 7.6 |
+| `bank` | Logical (the default) |  | not measured |  |  |  |
+| `bank` | Physical | 4.8 | 444 / **417** / 428 | 10.8 / **11.5** / 11.2 | 4.0 / **4.3** / 4.1 | **8.9** / 8.5 / **8.9** |
+| `bank` | Standby | 4.8 | 498 / 461 / **422** | 9.6 / 10.4 / **11.4** | 0.0 / 0.0 / 0.0 | 1.3 / 1.3 / **1.4** |
+| `core` | Old code (`1b95402f`) |  | not measured |  |  |  |
+| `core` | Logical (the default) |  | not measured |  |  |  |
+| `core` | Physical | 2.4 | 211 / 203 / **187** | 11.3 / 11.8 / **12.8** | 4.9 / 5.7 / **6.1** | **8.3** / 7.8 / 7.3 |
+| `core` | Standby | 2.4 | 304 / 308 / **250** | 7.9 / 7.8 / **9.6** | 0.0 / 0.0 / 0.0 | 1.4 / 1.4 / 1.4 |
+
+Of 216,027 reads checked none was wrong, and 398 reads were refused, all on `core` (184 by the old code, 117 with logical decoding, 97 with physical);
+no run failed or was cut off, but in the third round of `4a7ed259` and the standby the cores waited 334 s in all for the host, against 4 to 41 s in the other rounds.

@@ -5,7 +5,7 @@ What is met, missed and not attempted since the first release, `c980b8b9`. [The 
 ## Do first
 1. **End what is open** in the next section, and get `.ci/run` to pass whole.
 2. **Time a switchover** at the bank's load. Its full-size drill has never finished.
-3. **The start,** a third or more of each drain: overlap the source's check and the first look with taking the queues over. Then [the JVM's pauses in a drain](draining.md), and `core`'s heavy group of channels.
+3. **The start,** a fifth to a quarter of each drain: overlap the source's check and the first look with taking the queues over. Then [the JVM's pauses in a drain](draining.md), and `core`'s heavy group of channels.
 4. [Partitioned storage](partitions-for-readers.md). It would bring pruning, and end the work for each partition at a roll.
 5. One job that fills tables from a snapshot.
 
@@ -56,7 +56,7 @@ What is met, missed and not attempted since the first release, `c980b8b9`. [The 
 | 1.5 million rows/s into the queues on 4 cores | The batch 1.89. **Missed** on `bank`: 0.72, and 1.2 on 32 cores. `core` was not measured |
 | p50 1.5 ms to the frame | **Missed:** 3.2 from the generator. Not measured on 2,000 tables |
 | [No round trip](one-way.md) | **Met** for the physical decoder above 40 commits a second. **Missed** for logical: one of 0.3 ms |
-| A start in 2.5 s on `core` | **Missed:** @START@ |
+| A start in 2.5 s on `core` | **Missed:** 5.7 s by the worst of three |
 | Logical: p99 100 ms; 500,000 rows/s | **Missed:** 0.2 to 1.6 s on `bank`, and 270,000. It cannot keep up with `core` |
 | 95% of the source's rate | **Missed:** 0.85 of its rate alone, where a standby leaves 1.01. What the second reading adds is not measured |
 | Rows of `CREATE TABLE AS`; a frame encoded once | Not attempted |
@@ -64,7 +64,9 @@ What is met, missed and not attempted since the first release, `c980b8b9`. [The 
 ### Apply
 | Goal | State |
 |---|---|
-@APPLY@
+| `bank` 10 / 25 ms on 2.3 cores | **Missed:** 16 / 32 ms by the worst of three, on 3.5 cores with the checker's 0.7 |
+| `core` p99 50 ms on 6 cores | **Missed:** p50 49 ms and p99 1.3 s by the worst of three, on 8.2 cores with the checker's 1.3. **DDL decides that, and costs no less than before.** Seconds without DDL have 79 ms |
+| A drain at 2 and 1.5 times a standby's | **Missed:** 1.3 times on both, by the worst of three; 1.6 by the best |
 | 2,000 tables: 100 ms, 1 GB | 88 ms and 992 MB, in 8 s without DDL. A drain takes more memory |
 | Four times the load | p99 47 ms on `bank` from the generator, but for 7 s. `core` was not run |
 | 2,000 updates beside a large value | [**Missed:**](bugs/an-update-copies-its-rows-large-values.md) 2.6 s † |
@@ -77,7 +79,7 @@ From the queues alone apply drains 1.05 million rows/s of `bank` and 420,000 of 
 ### The batch
 | Goal | State |
 |---|---|
-| Worst lag 1 s; p99 150 ms while open | @BATCH@ **Missed** on `core`: 2.2 s and 1.3 s, where it was 34 s. Logical 18.9 s † |
+| Worst lag 1 s; p99 150 ms while open | **Missed** on `bank`: 2.8 s and 1.4 s by the worst of three, where the source's own commits took 2.7 s; 0.8 s and 283 ms by the best. **Missed** on `core`: 2.2 s and 1.3 s, where it was 34 s. Logical 18.9 s † |
 | Aborts, savepoints, kills with spares | Right at the small size. No figure at full size |
 | A new capture resumes | **Not built.** The replica keeps its rows, and capture decodes and queues all once more |
 | [A rewrite](resync-speed.md) within twice the source's time | 17.8 s for the source's 12.8, beside a report of 15 s. **Not shown** beside one of ten minutes: 142 s for 8 †. The cause of the 260 s is fixed |
@@ -144,7 +146,8 @@ With the new default decoder, cut-offs and the switchover:
   The fuzzer ignores a name that has become a view. `SwitchoverTest.rowsOnceOpen` waits out 42501, which it no longer needs.
 - **Changed after a failure:** races in `UnreportedHistoryTest`, `RestoredShardedSiteTest`, `UnfitSourceTest` and `ScenarioRun.awaitLsn`; `WalDecoderFuzzTest` loads its classes first. `DefaultPrivilegesTest` and `SafeDropTest` list more.
 - Tests of what only a walsender does are pinned to it. Small tables are scanned in a promotion, so few tests reach the code that spares the scan.
-@REVIEW@
+- Those were read independently, but for `UnreportedHistoryTest`. So were two later ones: `MonitoringTest` asks the active head, and **`EarlyWritesTest` expects a new capture to adopt written rows only under logical decoding.**
+  With the default, a lost connection changes the decoder twice, and the rows may be written again. That is the product's fault, and costs time.
 
 With the work on speed, failures and reports:
 - **Laxer:** `PhysicalDecodingTest` no longer asserts that a wrong value is never visible, since the audit is by samples. The decoders' comparison leaves out three fields that capture does not read. `ReadLimitsTest` waits out 40001.

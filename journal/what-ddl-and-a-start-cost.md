@@ -32,7 +32,7 @@ Midnight is three transactions, and each stops the channels. About a third of th
 
 | Change | Gain |
 |---|---|
-| A dropped table's storage stays in place until the sweep drops it. `CREATE SCHEMA` and `DROP SCHEMA` had reset every plan of every session, four times at midnight | ROLLGAIN |
+| A dropped table's storage stays in place until the sweep drops it. `CREATE SCHEMA` and `DROP SCHEMA` had reset every plan of every session, four times at midnight | **None shown.** We expected 250 ms. The worst lag on `core` was 0.9 to 1.2 s before, and 1.1 to 1.5 s afterwards, when a roll also kept its parent readable. Not timed by itself |
 | Fewer passes over all tables. That code runs too seldom to be compiled | Not timed by itself; it was about 10 of a change's 25 ms of Java |
 
 **The limit.** The consistent LSN cannot pass a commit until its DDL is made, whether or not the channels stop. A roll is about 130 statements on the replica, none above 4 ms: three tables, four indexes, a type and two views,
