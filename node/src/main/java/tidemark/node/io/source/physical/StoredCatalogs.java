@@ -87,7 +87,9 @@ public final class StoredCatalogs implements AutoCloseable {
       }
       LOG.info("the catalogs in {} do not reach the slot's restart_lsn, {}", folder, readFrom);
     } catch (IOException | RuntimeException e) {
-      LOG.info("the catalogs in {} are of no use: {}", folder, e.toString());
+      if (!isStopping()) {
+        LOG.info("the catalogs in {} are of no use: {}", folder, e.toString());
+      }
     }
     closeLog();
     return Optional.empty();
@@ -177,10 +179,12 @@ public final class StoredCatalogs implements AutoCloseable {
     } catch (ClosedChannelException interrupted) {
       closeLog();
     } catch (IOException e) {
-      LOG.warn(
-          "cannot store the source's catalogs in {}, so a backlog with DDL will be slower after a restart: {}",
-          folder,
-          e.toString());
+      if (!isStopping()) {
+        LOG.warn(
+            "cannot store the source's catalogs in {}, so a backlog with DDL will be slower after a restart: {}",
+            folder,
+            e.toString());
+      }
       closeLog();
     }
   }
@@ -195,5 +199,10 @@ public final class StoredCatalogs implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     closeLog();
+  }
+
+  /** An interrupt closes the file that is in use, which says nothing about the file. */
+  private static boolean isStopping() {
+    return Thread.currentThread().isInterrupted();
   }
 }
