@@ -12,7 +12,8 @@ What is met, missed and not attempted since the first release, `c980b8b9`. [The 
 ## No known lost row or wrong answer
 | Goal | State |
 |---|---|
-@OPEN@
+| No open bug that loses data | **Met** |
+| No open wrong answer, but for DDL that fires no trigger | **Missed by three:** the splice below, and **two new ones of cut-offs.** [A cursor follows a change of `as_of`](bugs/a-cursor-follows-a-change-of-as-of.md), and [a promoted table ignores it](bugs/a-promoted-table-ignores-as-of.md) |
 | [A reverted source splices the stream](bugs/a-revert-can-splice-the-replication-stream.md) | Ended for the physical decoder, by reading live WAL twice. Readers can get a few milliseconds of the spliced history before capture stops. **Open under logical decoding** |
 | [DDL that fires no trigger](bugs/ddl-that-the-look-at-the-catalogs-misses.md) | Ended for the physical decoder. **Open for what a walsender decodes,** as just after a lost connection |
 | [Carried definitions mean the same](same-meaning.md) | **Met,** but a change of roles arrives a second late. `SUPERUSER`, `BYPASSRLS` and `pg_read_all_data` go by the replica's roles, and `to_regclass()` by its catalogs |
@@ -133,7 +134,10 @@ Growth, the proofs on separate machines, and the new order of the manual. `core`
 ## What was run
 | What | On | Result |
 |---|---|---|
-@RUN@
+| The linters and `mvn verify` | `849c3927` | One test failed: `OtherReleasesTest` saw a stop logged as damaged catalogs. That is fixed. **`.ci/run` has not passed whole on the final code** |
+| The promotion's 206 tests, and the switchover's kills | `be782c87`, the last other change to the product | Passed |
+| The cases of the open bugs | `42cf142d` | All as expected |
+| [The promise check](../docs/promises.md), overloaded and with doubled limits | `2cc89278` | None of 141,916 ordinary reads was wrong. **Three reads at a cut-off were,** amid a promotion; such readers are now ended. Promises 8, 12, 20, 22, 23, 36 and 43 broke too. It was not repeated after the fixes |
 
 Each new mechanism was attacked once by someone who had not written it. That found wrong answers in carried definitions and at cut-offs, and unsealed sequences in a switchover. The switchover, the handling of failures and
 the collector were **only read.** No fix was attacked in turn.
@@ -167,7 +171,7 @@ With the fixes before it, each change was read independently, and three lost che
 - `RestoredShardedSiteTest.aCopyOfAnotherHistory…` failed twice under load with a lost row. That was [a fault of the system](bugs/a-copy-amid-a-lost-commit-handed-over-its-row.md), and is fixed.
 
 ## Noticed, with no entry or case
-- Failed once under overload, and not traced: `VerifyTest.aSpareHead…`, and `PhysicalDecodingTest.aRestart…` with useless stored catalogs. `ClosedTablesTest` and `StoppedSourceTest` each lost a process, perhaps to a stray signal from a timing script.
+- Failed once under overload, and not traced: `VerifyTest.aSpareHead…`, which probably assumes that the first head is active, and `PhysicalDecodingTest.aRestart…` with useless stored catalogs. `ClosedTablesTest` and `StoppedSourceTest` each lost a process, perhaps to a stray signal from a timing script.
   `OversizedMessageTest` may be near the edge of its heap.
 - `check` does not count the three or four walsenders that physical decoding needs. A huge row in an open transaction can make that decoder take over and give up again and again. Something leaves `native*` files in the temporary folder.
 - At a cut-off, a view that looks access rights up in a table sees that table's past. `verify` takes 50 ms a table, one at a time.
