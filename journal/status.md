@@ -3,7 +3,7 @@
 What is met, missed and not attempted since the first release, `c980b8b9`. [The index of bugs](bugs/README.md) has every entry.
 
 ## Do first
-1. **End what is open** in the next section, and get `.ci/run` to pass whole.
+1. **End what is open** in the next section, trace `OneMachineTest`'s failure, and get `.ci/run` to pass whole.
 2. **Time a switchover** at the bank's load. Its full-size drill has never finished.
 3. **The start,** a fifth to a quarter of each drain: overlap the source's check and the first look with taking the queues over. Then [the JVM's pauses in a drain](draining.md), and `core`'s heavy group of channels.
 4. [Partitioned storage](partitions-for-readers.md). It would bring pruning, and end the work for each partition at a roll.
@@ -134,7 +134,7 @@ Growth, the proofs on separate machines, and the new order of the manual. `core`
 ## What was run
 | What | On | Result |
 |---|---|---|
-| The linters and `mvn verify` | `849c3927` | One test failed: `OtherReleasesTest` saw a stop logged as damaged catalogs. That is fixed. **`.ci/run` has not passed whole on the final code** |
+| The linters and `mvn verify` | `849c3927` | Two of 1,441 integration tests failed. `OtherReleasesTest` saw a stop logged as damaged catalogs, which is fixed. In `OneMachineTest.aHeadPassesAReader…` a head with a locked view refused another table for three minutes; **that is not traced,** and had passed in the earlier runs. **`.ci/run` has not passed whole on the final code** |
 | The promotion's 206 tests, and the switchover's kills | `be782c87`, the last other change to the product | Passed |
 | The cases of the open bugs | `42cf142d` | All as expected |
 | [The promise check](../docs/promises.md), overloaded and with doubled limits | `2cc89278` | None of 141,916 ordinary reads was wrong. **Three reads at a cut-off were,** amid a promotion; such readers are now ended. Promises 8, 12, 20, 22, 23, 36 and 43 broke too. It was not repeated after the fixes |
