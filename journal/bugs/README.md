@@ -888,6 +888,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [Shards that all lacked frames were filled one by one, and then again](shards-that-all-lacked-frames-were-filled-one-by-one.md) |
 | Stall | [Short reads starved a head's schema change, until their sessions were ended](short-reads-starved-a-heads-schema-change.md) |
 | Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
+| Stall | [Tidemark's own index build closed a table, in place of losing its index](an-index-build-closed-a-table-whose-row-it-rejected.md) |
 | Stall | [Under an old snapshot, the collector passed over some old versions](old-versions-were-passed-over-under-an-old-snapshot.md) |
 | Stall | [Without a gate, a head's readers took all connections of a copy](readers-without-a-gate-took-a-copys-connections.md) |
 | Status | [A bench without a warm-up could miss its own load](a-late-bench-measured-no-load.md) |

@@ -91,4 +91,23 @@ class OwnUpkeepTest {
         "SELECT count(*) FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) LIKE '%(v)'",
         "2");
   }
+
+  /** Its build waits for an old snapshot, and the index already takes the table's new rows. */
+  @Test
+  void anIndexBuildGivesWayToARowOnWhichItsIndexFails() throws SQLException {
+    replication.assertSameAfter(
+        "CREATE TABLE rates (id int PRIMARY KEY, v int, paper text)",
+        "INSERT INTO rates SELECT i, i, repeat('x', 1000) FROM generate_series(1, 5000) i");
+    try (Connection reader = replication.replica().connect()) {
+      new Session(reader).execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      replication.source().execute("CREATE INDEX inverse ON rates ((1 / v))");
+      replication.awaitRows(
+          replication.replica(),
+          "SELECT phase FROM pg_stat_progress_create_index WHERE datname = current_database()",
+          "waiting for old snapshots");
+
+      replication.assertSameAfter("DROP INDEX inverse", "INSERT INTO rates VALUES (0, 0)");
+    }
+    assertThat(replication.run().log()).doesNotContain("closed public.rates");
+  }
 }

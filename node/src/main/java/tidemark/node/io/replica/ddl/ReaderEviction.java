@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.schema.Catalog;
@@ -195,11 +194,6 @@ public final class ReaderEviction {
     diff.after().tables().stream()
         .filter(table -> !table.equals(before.get(table.id())))
         .forEach(table -> tables.add(table.id()));
-    String ids =
-        tables.stream().map(Integer::toUnsignedString).collect(Collectors.joining(",", "{", "}"));
-    String dislodge =
-        Sql.template(
-            ReaderEviction.class, "wait-for-autovacuum.sql", Map.of("ids", Sql.literal(ids)));
-    session.execute("DO " + Sql.literal(dislodge));
+    StorageLocks.endUpkeep(session, tables);
   }
 }

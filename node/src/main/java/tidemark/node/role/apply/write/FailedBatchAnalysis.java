@@ -1,9 +1,11 @@
 package tidemark.node.role.apply.write;
 
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.apply.Batch;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
@@ -11,6 +13,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.ddl.StorageLocks;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.write.RowWriter;
@@ -29,7 +32,7 @@ record FailedBatchAnalysis(RowWriter writer, SchemaChangeBarriers barriers, long
 
   /**
    * Drops the indexes that fail on a row, and closes on this server the tables that fail for any
-   * other cause. Returns whether it did either, so that the batch can be filled again.
+   * other cause. Returns whether it found such a cause, so that the batch can be filled again.
    */
   boolean removeCauses(Batch batch, List<ChannelPosition> positions) throws SQLException {
     boolean found = false;
@@ -59,12 +62,15 @@ record FailedBatchAnalysis(RowWriter writer, SchemaChangeBarriers barriers, long
   }
 
   /**
-   * Returns whether the changes can be written now. If readers hold the table for long, it is
-   * closed after all, and loses the index when it is resynced.
+   * Returns whether the changes are to be tried again. If a reader holds the table for the whole
+   * wait, it is closed after all, and loses the index when it is resynced.
    */
   private boolean dropFailingIndexes(Table table, Batch alone) throws SQLException {
-    session().execute("BEGIN; SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'");
+    Set<String> readers = StorageLocks.readers(session(), table.id());
+    session().execute("BEGIN");
     try {
+      StorageLocks.endUpkeep(session(), Set.of(table.id()));
+      session().execute("SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'");
       boolean fixed =
           new SecondaryIndexes(session(), table)
               .dropThoseThatFail(() -> dryRun(new BatchScript(writer, barriers).begin(), alone));
@@ -75,7 +81,8 @@ record FailedBatchAnalysis(RowWriter writer, SchemaChangeBarriers barriers, long
         throw e;
       }
       session().execute("ROLLBACK");
-      return false;
+      return Database.isLockWait(e)
+          && Collections.disjoint(readers, StorageLocks.readers(session(), table.id()));
     }
   }
 
