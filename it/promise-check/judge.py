@@ -129,11 +129,15 @@ class Judge:
                 expected = self.source.digest(table, counts)
                 self.check(80, bool(expected) and digest == expected[:len(digest)], "wrong rows", read, f"{table} at {name} is {digest}, on the source {expected}")
         for error in self.record["cutoff_error"]:
-            # A copy that is rebuilt loses its cut-offs. That may follow any fault that loses a disk, or lasts long.
-            since = created.get(error["name"], {"end": 0})["end"]
-            if not any(line["fault"] in LOST_DISKS + ("lose_slot", "full") or line["end"] - line["start"] > 50
-                       for line in self.struck(None, FAULTS, since, error["end"])):
+            if not self.may_be_rebuilt(error["site"], created.get(error["name"], {"end": 0})["end"], error["end"]):
                 self.check(80, not error["message"].startswith("cut-off "), "a cut-off is gone", error, error["message"])
+
+    def may_be_rebuilt(self, site: str, start: float, end: float) -> bool:
+        """From the source, which has no cut-offs: the slot is lost, or each copy of a shard has lost its disk or has been given up."""
+        def lost(copy: str) -> bool:
+            return any(line["fault"] in LOST_DISKS or line["end"] - line["start"] > self.layout.give_up for line in self.struck([copy], FAULTS, start, end))
+
+        return bool(self.struck(None, ("lose_slot", "resync_all"), start, end)) or any(all(map(lost, copies)) for copies in self.layout.shards[site])
 
     def has_just_its_commits(self, promises: list[int], read: dict, if_lost: tuple[int, ...] = ()) -> None:
         """A commit lies between the source's LSN just before it and the one just after it."""
@@ -278,7 +282,7 @@ class Judge:
             planned = [note["end"] for note in self.record["promoting"] if note["how"] == "planned"]
             again = min((note["end"] for note in self.record["writable_again"]), default=math.inf)
             if planned and planned[0] < error["end"] and (lost and error["start"] < again + 60 or error["state"] == "25006" or
-                                                          error["state"] == "55000" and error["start"] < again):
+                                                          "not currently accepting connections" in error["message"] and error["start"] < again):
                 continue
             self.check(42, False, error["state"], error, f"writer {error['writer']}: {error['message']}")
         for wait in self.record["blocked"]:
@@ -339,7 +343,7 @@ class Judge:
                 if site in self.layout.waiting_sites and self.synced < start < end < self.sites[site].promoted_at:
                     faults = {line["fault"] for line in self.unsettled(end)} & {*FAULTS, "resync_all"}
                     asked = any(note["table"] == table and note["start"] < end for note in self.record["resync"])
-                    self.check(39, asked or end - start <= self.limit(10), "a table refused" + " amid faults" * bool(faults), {"end": end, "site": site},
+                    self.check(39, asked or end - start <= self.limit(2), "a table refused" + " amid faults" * bool(faults), {"end": end, "site": site},
                                f"{table}, for {end - start:.0f} s; {sorted(faults)}")
                 named = False
                 for answer in answers[bisect_right(ends, start + grace):bisect_left(ends, end - 1)]:
@@ -515,6 +519,7 @@ class Judge:
             site, promise = self.sites[note["site"]], 56 if note["how"] == "planned" else 57
             reads = [read for read in site.reads if read.get("label") == note["how"]]
             withheld = "--accept-old-grants" in json.dumps(report_of(note).get("left_out"))
+            self.check([promise, 59], not withheld, "the promotion withheld the grants", note)
             if not self.check([promise] + [58] * note["interrupted"], note["code"] == withheld and reads, "the promotion failed", note, note["errors"][-500:]):
                 continue
             report, counts = report_of(note), reads[0]["counts"]
@@ -530,8 +535,8 @@ class Judge:
             if note["how"] == "planned" and self.layout.clustered:
                 self.check(60, all(read["counts"] == counts for read in reads), "the promoted site was still fed", note)
         for note in self.record["accepted"]:
-            unexpected = [entry for entry in note["entries"] if entry.startswith("without:") and not re.fullmatch(MAY_DIFFER, entry)]
-            self.check(56, not unexpected, "asked to do without something that it can copy", note, unexpected)
+            unexpected = [entry for entry in note["entries"] if not re.fullmatch(MAY_DIFFER, entry)]
+            self.check(56, not unexpected, "asked to have a difference accepted that it can avoid", note, unexpected)
         for note in self.record["chosen"]:
             self.check(57, "odd.archive" not in note["errors"], "missed a table whose resync was only requested", note, note["errors"])
             if note["site"] in self.layout.waiting_sites:
