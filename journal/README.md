@@ -120,6 +120,7 @@ Start here.
 | [sequences](sequences.md) | Sequences after a lost source |
 | [migrations](migrations.md) | Upgrades in place |
 | [telling-replicators-apart](telling-replicators-apart.md) | Keeping a command from reaching the wrong Tidemark process |
+| [telling-servers-apart](telling-servers-apart.md) | Another machine at the address of a server that may still answer |
 | [security](security.md) | TLS and authentication, and the gaps in the libraries' own |
 | [other-peoples-code](other-peoples-code.md) | Keeping users' functions from running with Tidemark's privileges |
 | [hosted-sources](hosted-sources.md) | Running without a superuser on the source |

@@ -73,25 +73,3 @@ def promotion_during_a_refill_asks_no_other_copies(rig):
     code, said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.first.uri, timeout=300)
     assert code == 0 or "has been replaced" in said, f"the set-up has failed: {said}"
     assert code or rig.a.sql("TABLE bystander") == [(1,)], "promoted without a row that readers have seen"
-
-
-@expected_to_fail("a-copy-replaced-under-its-address-lets-two-heads-answer", fails_with="the old head answers without", race=True)
-@case(Cluster, servers="first second a b", sites="sites.main.heads = [{first}, {second}]\nsites.main.shards = [[{a}]]")
-def copy_replaced_under_its_address_lets_two_heads_answer(rig):
-    """The active head and the copy reach only each other. An empty machine gets the copy's address in the rest of the network.
-    The old head stays closed if the cut falls between a new fence and its reopening."""
-    rig.follow()
-    rig.second.stop()
-    assert rig.reaches(rig.first, 150), "the set-up has failed: the first head is closed"
-    sh("ip", "link", "add", "island", "up", "type", "bridge")
-    for machine in rig.first, rig.a:
-        sh("ip", "link", "set", f"m{machine.index}", "master", "island")
-    rig.second.start()
-    sh(*rig.b.inside, "ip", "address", "add", f"{rig.a.host}/24", "dev", "eth0")
-    for inside in [], rig.second.inside, rig.source.inside:
-        sh(*inside, "ip", "neighbour", "flush", "all")
-    assert insert_and_await(rig, rig.second), f"the set-up has failed: the second head stays closed: {rig.status()['summary']}"
-
-    def old_count():
-        return sh(*rig.first.inside, f"{PGBIN}/psql", "-XAtc", "SELECT count(*) FROM bystander", rig.first.uri, check=False)
-    assert not eventually(lambda: old_count() == "0\n", 60), "the old head answers without a row that the new one has shown"

@@ -5,12 +5,15 @@ from cluster import *
 @expected_to_fail("server-that-goes-back-without-a-restart-answers", fails_with="a reader had seen")
 @case(Cluster, servers="replica other", sites="replica = {replica}", nodes={})
 def machine_that_gets_its_address_back_answers_with_less(rig):
-    """Another machine stands in for the replica for a while. Then the first returns, with no restart and no gate."""
+    """Another machine stands in for the replica for a while. Then the first returns, with no restart and no gate.
+    A plain role cannot tell the two apart, as no role can a snapshot with its memory."""
     def move_address(old, new):
         sh(*old.inside, "ip", "address", "delete", f"{rig.replica.host}/24", "dev", "eth0")
         sh(*new.inside, "ip", "address", "add", f"{rig.replica.host}/24", "dev", "eth0")
         sh("ip", "neighbour", "flush", "all")
 
+    rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE bank OWNER TO plain")
+    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
     rig.follow()
     rig.kill()
     rig.other.restore(rig.replica.backup())

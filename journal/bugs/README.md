@@ -21,7 +21,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A wait confirms a write of a restored source that capture has not refused yet](a-wait-confirms-a-write-of-a-restored-source.md) |
 | Wrong answer | [An old snapshot runs an aggregate that has been replaced since](an-old-snapshot-runs-a-replaced-aggregate.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
-| Wrong answer | [Two heads answer after a copy beyond a partition is replaced under its address](a-copy-replaced-under-its-address-lets-two-heads-answer.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A policy can reach the replica's catalogs unnoticed](a-policy-can-reach-the-catalogs-unnoticed.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
@@ -413,6 +412,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [Through a head, some conditions were computed in the shards' time zone](shards-computed-a-condition-in-their-own-time-zone.md) |
 | Wrong answer | [Through a parent, a virtual column had the value of the member's expression](a-parent-showed-its-members-virtual-values.md) |
 | Wrong answer | [Through a pooler in transaction mode, `check` broke the application, and floats were copied rounded](a-transaction-pooler-kept-tidemarks-settings.md) |
+| Wrong answer | [Two heads answered after a copy beyond a partition was replaced under its address](a-copy-replaced-under-its-address-lets-two-heads-answer.md) |
 | Wrong answer | [Two heads answered after a copy was added during a partition](an-added-copy-let-two-heads-answer.md) |
 | Wrong answer | [Two heads answered after a second was added during an outage](two-heads-answered-after-a-second-was-added.md) |
 | Wrong answer | [Types that were kept as text compared and sorted as text, unasked](types-kept-as-text-compare-as-text.md) |

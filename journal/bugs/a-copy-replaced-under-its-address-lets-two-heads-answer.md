@@ -1,16 +1,17 @@
-# Two heads answer after a copy beyond a partition is replaced under its address
+# Two heads answered after a copy beyond a partition was replaced under its address
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** A model's test of what [an earlier fix](an-added-copy-let-two-heads-answer.md) had left.
 
 **How it showed.** The active head and the only copy reached nothing but each other. In the rest of the network an empty server got the copy's address, and was built.
-The second head opened and showed a new row. The first then answered without it. With the old copy stopped, the first refuses.
+The second head opened and showed a new row. The first then answered without it.
 
-**Cause.** A head without a lease answers while its copies have its epoch. `EndlessLease` knows those copies by their addresses, so the fence on the new server passes for one that the old head will see.
+**Cause.** A head without a lease answers while its copies have its epoch. `EndlessLease` knew those copies by their addresses, so the fence on the new server passed for one that the old head would see.
 
-**What was tried.** Nothing was built. The record could name each copy's identity too. A fence on a new database would then not count, and the gate would have to reach the old head or wait for an operator.
+**Fix.** The record also has [the identity of each server](../telling-servers-apart.md), and a fence on another does not count. An entry changes only once the head itself has reached the new server.
+The head's own server is on record too, so a new machine at its address does not pass for the old head that has stood by.
 
-**How to avoid it.** Stop the old copy, or the old head, before another machine gets the copy's address.
+**Cost.** If the active head is gone and no copy that it knew is left, the next opens only on an operator's word. Where Tidemark's role on the copies is no superuser, a copy that has restarted since the head was lost counts as another.
 
-**Test.** `copy_replaced_under_its_address_lets_two_heads_answer` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ChangedSiteTest.aServerThatGetsTheAddressOfACopyDoesNotStopAHeadThatIsCutOffWithTheFormerOne`

@@ -8,7 +8,7 @@ Fixed. Wrong answer.
 
 **Cause.** A head without a lease answers while the copies that it knows have its epoch. Its successor was content with a fence on any copy of the present file.
 
-**Fix.** ZooKeeper's record of the lease (`EndlessLease`) is kept for one of two heads too. It has every copy that the head may read, and those that it is sure to ask. Only a fence on one of the latter counts. Otherwise the gate has to reach the old head, or an operator confirms that it is shut down. A copy is known by its address, so one that is replaced under the same address on the far side of a partition [still counts](a-copy-replaced-under-its-address-lets-two-heads-answer.md).
+**Fix.** ZooKeeper's record of the lease (`EndlessLease`) is kept for one of two heads too. It has every copy that the head may read, and those that it is sure to ask. Only a fence on one of the latter counts. Otherwise the gate has to reach the old head, or an operator confirms that it is shut down. A copy was still known by its address, which left [one that is replaced there](a-copy-replaced-under-its-address-lets-two-heads-answer.md).
 
 **Cost.** That site stays closed until the partition ends or an operator acts. A change of head writes to ZooKeeper once more.
 

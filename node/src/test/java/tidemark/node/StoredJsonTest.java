@@ -52,6 +52,7 @@ class StoredJsonTest {
           Map.entry("/resynced", "core.capture.ResyncedRows"),
           Map.entry("/roles", "node.io.definitions.RoleSet"),
           Map.entry("/row-limits-", "core.source.RowLimits"),
+          Map.entry("/server-", "node.role.gate.publish.FormerServerCheck$Stored"),
           Map.entry("/setup", "node.bootstrap.setup.Setup"),
           Map.entry("/cutoffs-", "node.role.gate.publish.CutoffMemory$Remembered"),
           Map.entry("/site-nodes/", "node.role.gate.publish.CopyConnection$SiteNodes"),

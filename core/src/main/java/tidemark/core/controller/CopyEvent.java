@@ -45,8 +45,12 @@ public sealed interface CopyEvent extends Event {
   /** Readers now see this LSN. */
   record Revealed(String copy, TimedLsn lsn) implements Answer {}
 
-  /** The copy's fencing token, which may be higher than was asked for. */
-  record Fenced(String copy, long epoch) implements Answer {}
+  /**
+   * The copy's fencing token, which may be higher than was asked for.
+   *
+   * @param server tells its server from any other that had the address and may still be running
+   */
+  record Fenced(String copy, long epoch, String server) implements Answer {}
 
   record MarkedCurrent(String copy) implements Answer {}
 

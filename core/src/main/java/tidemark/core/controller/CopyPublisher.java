@@ -231,7 +231,7 @@ final class CopyPublisher {
         site.revealedAll();
       }
     } else if (answer instanceof CopyEvent.Fenced fenced) {
-      copy.fenced(fenced.epoch());
+      copy.fenced(fenced.epoch(), fenced.server());
     } else if (answer instanceof CopyEvent.MarkedCurrent) {
       becameCurrent(step);
       if (withholds()) {

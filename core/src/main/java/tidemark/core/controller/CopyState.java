@@ -106,6 +106,9 @@ final class CopyState {
   /** The head epoch that it has confirmed in this session. */
   private long fence;
 
+  /** See {@link CopyEvent.Fenced}. */
+  private String fencedServer = "";
+
   /** For each of its channels, a frame below which the queue is known to have been trimmed. */
   private List<Long> firstFrames = List.of();
 
@@ -219,6 +222,10 @@ final class CopyState {
     return fence;
   }
 
+  String fencedServer() {
+    return fencedServer;
+  }
+
   int lostCutoffs() {
     return lostCutoffs;
   }
@@ -325,7 +332,8 @@ final class CopyState {
     wasCurrent = true;
   }
 
-  void fenced(long epoch) {
+  void fenced(long epoch, String server) {
+    fencedServer = server;
     fence = epoch;
   }
 

@@ -1,6 +1,7 @@
 package tidemark.core.controller;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -31,8 +32,7 @@ public sealed interface HeadEvent extends Event {
   /**
    * The head has a new epoch, and does not serve yet.
    *
-   * @param former another head that may still hold a lease without end, from when it was the site's
-   *     only one, or that knows other copies than the file has
+   * @param former the head that answered last, if that is on record and is another
    * @param afterTimedLease whether the last lease may be one that ends, as when the site had a
    *     spare
    */
@@ -46,8 +46,11 @@ public sealed interface HeadEvent extends Event {
    * @param canBeFenced whether every copy that it may read is still in the file
    * @param witnesses the names of the copies of which one fence stops it, once its lease has
    *     expired
+   * @param servers by the name of a copy, the server that the head found there. A fence on any
+   *     other does not stop it
    */
-  record FormerHead(String location, boolean canBeFenced, List<String> witnesses) {}
+  record FormerHead(
+      String location, boolean canBeFenced, List<String> witnesses, Map<String, String> servers) {}
 
   /** It has been told to stand by, or an operator says that it is down. This answers no action. */
   record FormerHeadStopped(String site, long token) implements HeadEvent {}

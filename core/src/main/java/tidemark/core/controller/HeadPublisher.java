@@ -77,7 +77,7 @@ final class HeadPublisher {
   /** When the last renewal ended. From its start, a slow head would have time for nothing else. */
   private long renewedNanos;
 
-  /** The old head, for as long as it may hold a lease without end, or know other copies. */
+  /** The old head, for as long as it has not been told to stand by. */
   private Optional<HeadEvent.FormerHead> former = Optional.empty();
 
   /** Whether another head may hold a lease that ends. It need not be in the file any longer. */
@@ -136,6 +136,7 @@ final class HeadPublisher {
     } else if (event instanceof HeadEvent.FormerHeadStopped stopped) {
       if (sessionWith(stopped.token()).isPresent()) {
         former = Optional.empty();
+        failure = "";
       }
     } else {
       Invariant.check(underWay.isPresent(), "%s answers no action", event);
@@ -261,18 +262,24 @@ final class HeadPublisher {
     }
     boolean hasLostItsLease =
         step.since(leasedNanos) >= LEASE_OVER_NANOS
-            && site.copies().stream().filter(this::isWitnessOfOldHead).anyMatch(this::isFenced);
+            && site.copies().stream()
+                .filter(this::isWitnessOfOldHead)
+                .anyMatch(this::refusesOldHead);
     return hasLostItsLease
         || (former.map(HeadEvent.FormerHead::canBeFenced).orElse(true)
-            && site.copies().stream().allMatch(this::isFenced));
+            && site.copies().stream().allMatch(this::refusesOldHead));
   }
 
   private boolean isWitnessOfOldHead(CopyState copy) {
     return former.map(old -> old.witnesses().contains(copy.name())).orElse(true);
   }
 
-  private boolean isFenced(CopyState copy) {
-    return copy.fence() >= site.headEpoch();
+  private boolean refusesOldHead(CopyState copy) {
+    return copy.fence() >= site.headEpoch()
+        && former
+            .map(old -> old.servers().get(copy.name()))
+            .map(copy.fencedServer()::equals)
+            .orElse(true);
   }
 
   private boolean hasRecovered(RecoveryTarget target, TimedLsn applied) {

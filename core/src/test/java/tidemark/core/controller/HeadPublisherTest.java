@@ -5,6 +5,7 @@ import static tidemark.core.controller.Specs.at;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.gate.MaxSkew;
@@ -80,7 +81,7 @@ class HeadPublisherTest {
 
     assertThat(opensAfter(activate(false))).isFalse();
     assertThat(opensAfter(reviewAt(0))).isFalse();
-    site.read(0).fenced(2);
+    site.read(0).fenced(2, "");
     assertThat(opensAfter(reviewAt(0))).isTrue();
   }
 
@@ -144,8 +145,9 @@ class HeadPublisherTest {
   }
 
   private Step activateAfter(boolean canBeFenced, List<String> witnesses) {
-    cluster.site(SITE).copies().forEach(copy -> copy.fenced(2));
-    return activate(Optional.of(new HeadEvent.FormerHead("old", canBeFenced, witnesses)), false);
+    cluster.site(SITE).copies().forEach(copy -> copy.fenced(2, ""));
+    return activate(
+        Optional.of(new HeadEvent.FormerHead("old", canBeFenced, witnesses, Map.of())), false);
   }
 
   private Step activate(Optional<HeadEvent.FormerHead> former, boolean afterTimedLease) {

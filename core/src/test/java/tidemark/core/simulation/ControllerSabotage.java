@@ -72,7 +72,7 @@ final class ControllerSabotage {
   boolean swallows(Action action) {
     if (sabotage == Sabotage.FENCE_NOT_AWAITED && action instanceof CopyAction.Fence fence) {
       CopyServer copy = gate.cluster.copy(fence.copy());
-      gate.post(new CopyEvent.Fenced(fence.copy(), fence.epoch()));
+      gate.post(new CopyEvent.Fenced(fence.copy(), fence.epoch(), fence.copy()));
       gate.world.after(gate.world.between(1, 500), () -> copy.fence(fence.epoch()));
       return true;
     }

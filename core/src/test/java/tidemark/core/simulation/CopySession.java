@@ -44,7 +44,7 @@ final class CopySession {
           () ->
               List.of(new CopyEvent.Revealed(name, copy.reveal(step.lsn(), gate.term().number()))));
     } else if (action instanceof CopyAction.Fence step) {
-      call(() -> List.of(new CopyEvent.Fenced(name, copy.fence(step.epoch()))));
+      call(() -> List.of(new CopyEvent.Fenced(name, copy.fence(step.epoch()), name)));
     } else if (action instanceof CopyAction.MarkCurrent step) {
       markCurrent(step, PERMISSION_POLLS);
     } else if (action instanceof CopyAction.Ping) {

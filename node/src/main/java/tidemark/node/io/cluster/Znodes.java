@@ -27,6 +27,7 @@ public final class Znodes {
   public static final String UNWAITED = "/unwaited";
   public static final String ACTIVE_HEADS = "/turns/";
   public static final String SITE_NODES = "/site-nodes/";
+  public static final String SINGLE_SERVERS = "/server-";
   public static final String CUTOFFS = "/cutoffs-";
   public static final String PROMOTED = "/promoted-";
 

@@ -39,6 +39,7 @@ import tidemark.node.role.gate.diagnosis.StatusBuilder;
 import tidemark.node.role.gate.diagnosis.StatusPoster;
 import tidemark.node.role.gate.diagnosis.UpstreamPoller;
 import tidemark.node.role.gate.publish.CopyConnection;
+import tidemark.node.role.gate.publish.CopyServers;
 import tidemark.node.role.gate.publish.HeadConnection;
 import tidemark.node.role.gate.publish.PromotedServers;
 import tidemark.node.role.gate.publish.PublishSession;
@@ -180,15 +181,17 @@ public final class GateRole {
     CountDownLatch together = new CountDownLatch(1);
     for (Site site : config.sites()) {
       ReaderLimit readers = new ReaderLimit(config, site);
+      CopyServers servers = new CopyServers();
       PromotedServers promoted = new PromotedServers(term, site);
       if (!site.heads().isEmpty()) {
-        new HeadConnection(term, site, readers, promoted)
+        new HeadConnection(term, site, readers, servers, promoted)
             .start(scope); // At once, since it has the most steps to take.
       }
       site.copies()
           .forEach(
               copy ->
-                  new CopyConnection(term, site, copy, readers, promoted).start(scope, together));
+                  new CopyConnection(term, site, copy, readers, servers, promoted)
+                      .start(scope, together));
       site.copies().forEach(copy -> new RebuildRunner(term, copy, rebuilds).start(scope));
     }
     together.countDown();

@@ -1,6 +1,7 @@
 package tidemark.node.io.replica.head;
 
 import java.sql.SQLException;
+import java.util.OptionalLong;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
@@ -18,7 +19,9 @@ public final class ProbeSession {
   /** {@code number} tells the copy from the others of its site. */
   public ProbeSession(Scope scope, DatabaseUri head, Copy copy, int number) throws SQLException {
     String name = "tidemark_probe_" + number;
-    question = "SELECT fence FROM tidemark_data." + name;
+    question =
+        "SELECT (extract(epoch FROM fenced_at_start) * 1000000)::int8 FROM tidemark_data.%s_start"
+            .formatted(name);
     session = new Database("head", head).open(scope, "probe");
     String marker =
         SchemaMarker.ready(session.text("SELECT replicator FROM tidemark_data.head"), copy.place());
@@ -26,8 +29,8 @@ public final class ProbeSession {
     session.execute(
         "SET statement_timeout = '5s'; BEGIN; "
             + ForeignServer.create(name, marker, false)
-            + (" CREATE FOREIGN TABLE IF NOT EXISTS tidemark_data.%1$s (fence int8) SERVER %1$s"
-                    + " OPTIONS (schema_name 'tidemark_data', table_name 'shard'); SELECT tidemark.make_private('tidemark_data.%1$s')")
+            + (" CREATE FOREIGN TABLE IF NOT EXISTS tidemark_data.%1$s_start (fenced_at_start timestamptz) SERVER %1$s"
+                    + " OPTIONS (schema_name 'tidemark_data', table_name 'shard'); SELECT tidemark.make_private('tidemark_data.%1$s_start')")
                 .formatted(name));
     ForeignServer server = new ForeignServer(session, name);
     server.pointAt(copy);
@@ -35,16 +38,18 @@ public final class ProbeSession {
     session.execute("COMMIT");
   }
 
-  /** Returns whether the copy has answered. It waits for as long as a reader would. */
-  public boolean ask() throws SQLException {
+  /**
+   * Returns when the server was started that the copy was last fenced on, in microseconds, or zero.
+   * Empty if the copy has not answered. It waits for as long as a reader would.
+   */
+  public OptionalLong ask() throws SQLException {
     try {
-      session.call(question);
-      return true;
+      return OptionalLong.of(session.first(question, row -> row.getLong(1)).orElse(0L));
     } catch (SQLException e) {
       if (session.connection().isClosed()) {
         throw e;
       }
-      return false;
+      return OptionalLong.empty();
     }
   }
 }

@@ -61,6 +61,8 @@ public final class CopyConnection {
   private final String name;
   private final Replica replica;
   private final ReaderLimit readers;
+  private final CopyServers servers;
+  private final FormerServerCheck formerServer;
   private final PromotedServers promoted;
 
   /** Whether the session that has just failed found no replica in the database. */
@@ -72,12 +74,20 @@ public final class CopyConnection {
   /** That of the present session. */
   private ServerUpkeep upkeep;
 
+  private ServerIdentity server = ServerIdentity.UNKNOWN;
   private boolean hasRecordedNodes;
   private boolean hasLoggedPromotion;
   private long peersReadNanos;
 
   public CopyConnection(
-      LeaderTerm term, Site site, Copy copy, ReaderLimit readers, PromotedServers promoted) {
+      LeaderTerm term,
+      Site site,
+      Copy copy,
+      ReaderLimit readers,
+      CopyServers servers,
+      PromotedServers promoted) {
+    this.servers = servers;
+    formerServer = new FormerServerCheck(term, copy);
     this.promoted = promoted;
     this.readers = readers;
     this.term = term;
@@ -166,7 +176,10 @@ public final class CopyConnection {
     upkeep = new ServerUpkeep(term, site, copy.uri(), session.session());
     readPromotedPeers(session); // No head opens before it hears of this session.
     session.setGateTerm(term.leadership().number());
+    server = ServerIdentity.of(session.session());
+    servers.foundByGate(copy, server);
     if (!copy.behindHead()) {
+      formerServer.require(session.session(), server);
       requirePermission(session);
       session.renewMark();
     }
@@ -256,7 +269,7 @@ public final class CopyConnection {
       return new CopyEvent.Revealed(name, session.reveal(reveal.lsn()));
     } else if (action instanceof CopyAction.Fence fence) {
       boolean hasOwnNodes = !term.config().applyNodesOf(site).isEmpty();
-      return new CopyEvent.Fenced(name, session.fence(fence.epoch(), hasOwnNodes));
+      return new CopyEvent.Fenced(name, session.fence(fence.epoch(), hasOwnNodes), server.key());
     } else if (action instanceof CopyAction.MarkCurrent mark) {
       session.raiseUnwaited(mark.unwaited());
       session.markCurrent();

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.controller.HeadEvent;
 import tidemark.node.Json;
@@ -27,21 +27,43 @@ import tidemark.node.io.replica.head.HeadLayout;
  * @param head how to connect to it, without any password
  * @param copies the locations of those that it may read
  * @param witnesses the locations of those that it is sure to ask once no gate renews its lease
+ * @param copyServers see {@link CopyServers#askedByHead}
  */
-record EndlessLease(Map<String, String> head, List<String> copies, List<String> witnesses) {
-  static final EndlessLease NONE = new EndlessLease(Map.of(), List.of(), List.of());
+record EndlessLease(
+    Map<String, String> head,
+    List<String> copies,
+    List<String> witnesses,
+    ServerIdentity headServer,
+    Map<String, String> copyServers) {
+  static final EndlessLease NONE =
+      new EndlessLease(Map.of(), List.of(), List.of(), ServerIdentity.UNKNOWN, Map.of());
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   EndlessLease {
-    witnesses = witnesses == null ? List.of() : witnesses; // Format 6 has none.
+    // Format 6 has none of these.
+    witnesses = witnesses == null ? List.of() : witnesses;
+    headServer = headServer == null ? ServerIdentity.UNKNOWN : headServer;
+    copyServers = copyServers == null ? Map.of() : copyServers;
   }
 
   static EndlessLease of(DatabaseUri head, Site site) {
     Map<String, String> keywords = new TreeMap<>(head.keywords());
     keywords.keySet().removeAll(List.of("password", "sslpassword"));
     List<String> copies = site.copies().stream().map(copy -> copy.uri().location()).toList();
-    return new EndlessLease(keywords, copies, site.heads().size() > 1 ? copies : List.of());
+    return new EndlessLease(
+        keywords,
+        copies,
+        site.heads().size() > 1 ? copies : List.of(),
+        ServerIdentity.UNKNOWN,
+        Map.of());
+  }
+
+  /** The same lease, with the servers that have its addresses. */
+  EndlessLease on(ServerIdentity server, Map<String, String> asked) {
+    Map<String, String> ofCopies = new TreeMap<>(asked);
+    ofCopies.keySet().retainAll(copies);
+    return new EndlessLease(head, copies, witnesses, server, ofCopies);
   }
 
   /** What holds while its holder may go by either this lease or the next. */
@@ -49,7 +71,9 @@ record EndlessLease(Map<String, String> head, List<String> copies, List<String> 
     return new EndlessLease(
         next.head,
         Stream.concat(copies.stream(), next.copies.stream()).distinct().toList(),
-        witnesses.stream().filter(next.witnesses::contains).toList());
+        witnesses.stream().filter(next.witnesses::contains).toList(),
+        headServer,
+        copyServers);
   }
 
   /**
@@ -79,30 +103,36 @@ record EndlessLease(Map<String, String> head, List<String> copies, List<String> 
     return NONE;
   }
 
-  boolean isHeldBy(DatabaseUri uri) {
+  /** Another server may have had that address when it got the lease. */
+  boolean isHeldAt(DatabaseUri uri) {
     return !equals(NONE) && holder().isSameDatabase(uri);
+  }
+
+  boolean isHeldBy(DatabaseUri uri, ServerIdentity server) {
+    return isHeldAt(uri) && !server.isKnownToDifferFrom(headServer);
   }
 
   private DatabaseUri holder() {
     return new DatabaseUri(head);
   }
 
-  /** Empty if there is no other holder, or its witnesses are just the site's copies. */
-  Optional<HeadEvent.FormerHead> formerHead(Site site, DatabaseUri next) {
-    Set<String> present = Set.copyOf(of(next, site).copies());
-    if (equals(NONE)
-        || isHeldBy(next)
-        || (present.equals(Set.copyOf(witnesses)) && present.containsAll(copies))) {
+  /** Empty if there is no other holder. */
+  Optional<HeadEvent.FormerHead> formerHead(Site site, DatabaseUri next, ServerIdentity server) {
+    if (equals(NONE) || isHeldBy(next, server)) {
       return Optional.empty();
     }
     return Optional.of(
         new HeadEvent.FormerHead(
             holder().location(),
-            present.containsAll(copies),
+            of(next, site).copies().containsAll(copies),
             site.copies().stream()
                 .filter(copy -> witnesses.contains(copy.uri().location()))
                 .map(Copy::name)
-                .toList()));
+                .toList(),
+            site.copies().stream()
+                .filter(copy -> copyServers.containsKey(copy.uri().location()))
+                .collect(
+                    Collectors.toMap(Copy::name, copy -> copyServers.get(copy.uri().location())))));
   }
 
   /** Has the holder stand by for the head with this epoch. Returns whether it answers no more. */
@@ -110,6 +140,9 @@ record EndlessLease(Map<String, String> head, List<String> copies, List<String> 
     DatabaseUri uri =
         layout.site().heads().stream().filter(holder()::isSameDatabase).findAny().orElse(holder());
     Session session = open(scope, new Database("head", uri));
+    if (ServerIdentity.of(session).isKnownToDifferFrom(headServer)) {
+      return false;
+    }
     if (!session.hasRelation("tidemark_data.head")
         || session.queryBoolean(
             "SELECT replicator <> ? FROM tidemark_data.head", layout.replicator())) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -69,12 +70,19 @@ public final class HeadConnection {
   private final HeadLayout layout;
   private final String recordPath;
   private final ReaderLimit readers;
+  private final CopyServers servers;
   private final PromotedServers promoted;
 
   /** As the present session has last read or written it. */
   private volatile ZooKeeperSession.Versioned<ActiveHeadRecord> recorded;
 
-  public HeadConnection(LeaderTerm term, Site site, ReaderLimit readers, PromotedServers promoted) {
+  public HeadConnection(
+      LeaderTerm term,
+      Site site,
+      ReaderLimit readers,
+      CopyServers servers,
+      PromotedServers promoted) {
+    this.servers = servers;
     this.promoted = promoted;
     this.readers = readers;
     this.term = term;
@@ -110,13 +118,14 @@ public final class HeadConnection {
 
     HeadAction.Connect connect = (HeadAction.Connect) controller.take(HeadAction.class, name);
     DatabaseUri head = site.heads().get(connect.head());
-    EndlessLease ownLease = EndlessLease.of(head, site);
-    if (recorded.value().endlessLease().isHeldBy(head)) {
-      recordEndlessLease(recorded.value().endlessLease().or(ownLease));
+    servers.forgetHead();
+    if (recorded.value().endlessLease().isHeldAt(head)) {
+      recordEndlessLease(recorded.value().endlessLease().or(EndlessLease.of(head, site)));
     }
     AtomicBoolean hasWitnesses = new AtomicBoolean(site.heads().size() == 1);
     ShardPasswords passwords = new ShardPasswords(head, site.copies());
     HeadSession session = connect(scope, head);
+    ServerIdentity server = ServerIdentity.of(session.session());
     checkSiteNotPromoted(session);
     ServerUpkeep upkeep = new ServerUpkeep(term, site, head, session.session());
     long token = HeadEpoch.of(layout.queues(), term.leadership().nextEpoch());
@@ -145,20 +154,20 @@ public final class HeadConnection {
         EndlessLease lease =
             isFirst ? EndlessLease.foundOnCopies(scope, site) : recorded.value().endlessLease();
         store(new ActiveHeadRecord(activate.head(), activate.epoch(), lease));
-        Optional<HeadEvent.FormerHead> former = lease.formerHead(site, head);
+        Optional<HeadEvent.FormerHead> former = lease.formerHead(site, head, server);
         controller.post(
             new HeadEvent.Activated(
                 name,
                 session.activate(activate.epoch()),
                 former,
-                !isFirst && former.isEmpty() && !lease.isHeldBy(head)));
+                !isFirst && former.isEmpty() && !lease.isHeldBy(head, server)));
         if (former.isPresent()) {
           awaitStop(scope, inner -> lease.end(inner, layout, token), token);
           awaitStop(scope, inner -> lease.isConfirmedOver(inner, head), token);
         }
       } else if (action instanceof HeadAction.Serve serve) {
         session.limitReaders(readers.sessions());
-        serve(serve, session, head, hasWitnesses.get());
+        serve(serve, session, head, server, hasWitnesses.get());
         if (!isWatching) { // Before that, the head's LSN may be older than what it followed as a
           // spare.
           watchDefinitions(scope, head, session);
@@ -192,12 +201,12 @@ public final class HeadConnection {
   }
 
   private void checkSiteNotPromoted(HeadSession session) throws SQLException, IOException {
-    Set<String> servers = promoted.locations();
-    if (!servers.isEmpty()) {
-      session.retire(servers);
+    Set<String> locations = promoted.locations();
+    if (!locations.isEmpty()) {
+      session.retire(locations);
       throw new IOException(
           "the head stays closed, since its site has been promoted on "
-              + new TreeSet<>(servers)
+              + new TreeSet<>(locations)
               + "; to replicate there again, empty those servers or take them out of the configuration");
     }
   }
@@ -226,12 +235,17 @@ public final class HeadConnection {
    * the present ones.
    */
   private void serve(
-      HeadAction.Serve serve, HeadSession session, DatabaseUri head, boolean hasWitnesses)
+      HeadAction.Serve serve,
+      HeadSession session,
+      DatabaseUri head,
+      ServerIdentity server,
+      boolean hasWitnesses)
       throws Exception {
-    EndlessLease own = EndlessLease.of(head, site);
-    if (!recorded.value().endlessLease().isHeldBy(head)) {
-      recordEndlessLease(own);
-    }
+    EndlessLease last = recorded.value().endlessLease();
+    boolean isOwn = last.isHeldBy(head, server);
+    Map<String, String> asked = servers.askedByHead(isOwn ? last.copyServers() : Map.of());
+    EndlessLease own = EndlessLease.of(head, site).on(server, asked);
+    recordEndlessLease(isOwn ? last.on(server, asked) : own);
     if (serve.untilNanos().isPresent()) {
       session.serveUntil(serve.untilNanos().getAsLong());
     } else {
@@ -317,21 +331,22 @@ public final class HeadConnection {
       scope.spawnAfterWithRetry(
           controller.spec().startDelay(number),
           new Retry("probing " + copy.name()),
-          inner -> keepProbing(new ProbeSession(inner, head, copy, number), copy.name(), token));
+          inner -> keepProbing(new ProbeSession(inner, head, copy, number), copy, token));
     }
   }
 
-  private void keepProbing(ProbeSession session, String copy, long token)
+  private void keepProbing(ProbeSession session, Copy copy, long token)
       throws SQLException, InterruptedException {
-    controller.post(new HeadEvent.ProbeConnected(name, token, copy));
+    controller.post(new HeadEvent.ProbeConnected(name, token, copy.name()));
     while (true) {
-      ProbeCopy probe = controller.take(ProbeCopy.class, copy);
+      ProbeCopy probe = controller.take(ProbeCopy.class, copy.name());
       if (probe.token() == token) {
-        boolean answered = false;
+        OptionalLong answer = OptionalLong.empty();
         try {
-          answered = session.ask();
+          answer = session.ask();
+          answer.ifPresent(started -> servers.foundByHead(copy, started));
         } finally {
-          controller.post(new HeadEvent.ProbeEnded(name, token, copy, answered));
+          controller.post(new HeadEvent.ProbeEnded(name, token, copy.name(), answer.isPresent()));
         }
       }
     }
