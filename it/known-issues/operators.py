@@ -45,31 +45,3 @@ def site_at_the_primarys_former_address_is_taken_for_the_source(rig):
     refusal = "the source is not the one that the replica was copied from"
     assert eventually(lambda: refusal in rig.log() or attempt(rig.near, "TABLE bystander") == [(1,)], 240), f"the set-up has failed: {rig.log()[-1000:]}"
     assert refusal not in rig.log(), "the empty site is taken for the source"
-
-
-@expected_to_fail("a-promotion-during-a-refill-asks-no-other-copies", fails_with="promoted without a row that readers have seen")
-@case(Cluster, **TWO_HEADS)
-def promotion_during_a_refill_asks_no_other_copies(rig):
-    """The first head and its copy miss a commit. That copy is being filled anew when the source is lost, and that head is named."""
-    rig.follow()
-    rig.second.stop()
-    rig.b.stop()
-    assert eventually(lambda: attempt(rig.first, "TABLE bystander") == [], 150), "the set-up has failed: the first head is closed"
-    rig.first.stop()
-    rig.b.start()
-    rig.second.start()
-    assert rig.reaches(rig.second, 150), "the set-up has failed: the second head is closed"
-    rig.a.stop()
-    assert insert_and_await(rig, rig.second), "the set-up has failed: the row does not arrive"
-    rig.kill()
-    rig.a.start()
-    succeed(rig, "resync", "--all", "--yes", "--no-wait")
-    with contextlib.closing(left_open(rig, "BEGIN; SELECT txid_current()")):  # The resync gets no snapshot.
-        rig.start()
-        assert eventually(lambda: attempt(rig.a, "SELECT count(*) > 0 FROM tidemark_data.former") == [(True,)], 240), "the set-up has failed: no refill begins"
-        rig.kill()
-    rig.source.stop()
-    rig.first.start()
-    code, said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.first.uri, timeout=300)
-    assert code == 0 or "has been replaced" in said, f"the set-up has failed: {said}"
-    assert code or rig.a.sql("TABLE bystander") == [(1,)], "promoted without a row that readers have seen"

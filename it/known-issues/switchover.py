@@ -20,15 +20,3 @@ def wait_for_an_lsn_from_before_a_switchover_never_returns(rig):
     switch_over(rig, "--max-wal-skip", "16MB")
     answer = attempt(rig.source, f"CALL tidemark.wait_for_lsn('{lsn}', '3 s')")
     assert answer is None, answer
-
-
-@expected_to_fail("a-former-source-takes-a-superusers-new-tables", fails_with="the primary never gets")
-@case()
-def old_source_confirms_writes_after_a_switchover(rig):
-    """A superuser's client that turns default_transaction_read_only off, as the rig's do, still has the old address."""
-    rig.follow()
-    switch_over(rig)
-    writes = {"SELECT lo_from_bytea(4711, 'contract')": "SELECT lo_get(4711)", "CREATE TABLE ledger AS SELECT 1 AS n": "TABLE ledger"}
-    lost = [write for write, read in writes.items()
-            if attempt(rig.source, f"BEGIN READ WRITE; {write}; COMMIT") is None and isinstance(attempt(rig.replica, read), str)]
-    assert not lost, f"the old source confirmed what the primary never gets: {lost}"

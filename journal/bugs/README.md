@@ -6,9 +6,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [After a switchover, the old source confirms a superuser's new tables and large objects](a-former-source-takes-a-superusers-new-tables.md) |
 | Lost data | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
-| Lost data | [`promote --replica` asks no other copies while its own is being filled anew](a-promotion-during-a-refill-asks-no-other-copies.md) |
 | Wrong answer | [A changed type shows at a cut-off where no guard sees its use](a-new-label-shows-at-a-cutoff-without-a-guard.md) |
 | Wrong answer | [A closed server answers by its old views and functions, if they read no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
@@ -138,6 +136,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A promoted head took a parent's `NOT NULL` and unique index for its children's](a-promoted-head-took-a-parents-constraints-for-its-childrens.md) |
 | Lost data | [A promotion and `resync --all` ended cut-offs unasked](a-promotion-or-resync-ended-cutoffs-unasked.md) |
 | Lost data | [A promotion ignored the queues on existing servers](promotion-ignored-the-queues-on-existing-servers.md) |
+| Lost data | [A promotion lacked a view whose table had been renamed beside a lock](a-rename-beside-a-lock-lost-a-view.md) |
 | Lost data | [A promotion left out a partitioned table unasked](a-promotion-left-out-a-parent-unasked.md) |
 | Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
@@ -182,6 +181,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [After a lost source, a promotion left out a table whose resync had been requested](promotion-leaves-out-a-table-in-its-resync.md) |
 | Lost data | [After a lost source, a second site was promoted beside the first](second-site-was-promoted-after-a-lost-source.md) |
 | Lost data | [After a lost source, two sites were promoted at once](two-sites-were-promoted-at-once.md) |
+| Lost data | [After a switchover, the old source confirmed a superuser's new tables and large objects](a-former-source-takes-a-superusers-new-tables.md) |
 | Lost data | [An `xml` value lost its declaration](xml-loses-its-declaration.md) |
 | Lost data | [An early closure that was lost with the queues changed the parts after it](a-lost-early-closure-changed-the-parts-after-it.md) |
 | Lost data | [An intact second site was overwritten from a restored one](second-site-was-overwritten-from-a-restored-one.md) |
@@ -203,6 +203,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [With a spare copy, a waiting site was promoted without its closed table after `resync --all`](spare-that-a-resync-left-behind-hid-the-whole-state.md) |
 | Lost data | [`cutoff create` moved an existing cut-off](cutoff-create-moved-a-name.md) |
 | Lost data | [`destroy` erased another replicator's queues](destroy-erased-another-replicators-queues.md) |
+| Lost data | [`promote --replica` asked no other copies while one was being filled anew](a-promotion-during-a-refill-asks-no-other-copies.md) |
 | Lost data | [`promote --replica` promoted a replaced head below what readers had seen, and did not say so](a-replaced-head-was-promoted-without-a-warning.md) |
 | Lost data | [`promote` and `wait` accepted a source that was not the one being followed](promote-and-wait-accepted-a-source-that-was-not-followed.md) |
 | Lost data | [`promote` dropped a replicated table after `exclude` had been changed](promotion-dropped-a-table-by-an-old-selection.md) |

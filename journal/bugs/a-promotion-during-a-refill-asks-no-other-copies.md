@@ -1,6 +1,6 @@
-# `promote --replica` asks no other copies while its own is being filled anew
+# `promote --replica` asked no other copies while one was being filled anew
 
-Open. Lost data.
+Fixed. Lost data.
 
 **Found by.** A model's test of what [an earlier fix](a-replaced-head-was-promoted-without-a-warning.md) had left.
 
@@ -8,10 +8,13 @@ Open. Lost data.
 `promote --source-lost --replica` on the first head exited with 0 and lacked the row, though the other copy was up and had it. Without the resync it refuses, since the head has been replaced.
 With the other pair stopped, it neither asked for `--others-stopped` nor warned that readers may have seen more.
 
-**Cause.** For a former state, `Preparation.run` returns before `preview`, which alone calls `ReplacedHeadCheck.check`. That check also supplies the silent copies that `UnreachedServersCheck` counts.
+The same happened if the *other* copy was the one being filled, and had the row only in its former state. That was found while fixing this. `--dry-run` saw no obstacle in either case.
 
-**What was tried.** Nothing was built. The check compares the other copies with `ReachableServers.best`, which fails for a copy that has only a former state. It would have to take that state's LSN instead.
+**Cause.** For a former state, `Preparation.run` returned before `preview`, which alone called `ReplacedHeadCheck`. That check also supplies the silent copies that `UnreachedServersCheck` counts.
+It looked only at present states, on either side.
 
-**How to avoid it.** Name the head that was last active.
+**Fix.** Both ways and the dry run make both checks. The head's side is the state that would be promoted, and another copy's former state counts as a witness.
 
-**Test.** `promotion_during_a_refill_asks_no_other_copies` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** A copy that is filled anew has forgotten which head it followed. So if its former state has later commits, the command refuses even where no reader has seen them. With the cluster file it takes the furthest state.
+
+**Test.** `SpareServersTest.norWhileACopyIsFilledAnew`, for either copy.

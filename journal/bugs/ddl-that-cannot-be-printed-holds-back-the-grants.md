@@ -4,7 +4,7 @@ Open. Lost data.
 
 **Found by.** The design of [the definitions that travel with their commit](../definitions-with-the-commit.md).
 
-**How it showed.** A table is renamed while another table of a view on it is locked exclusively, and the source is lost before that lock ends. `promote --source-lost` says that the definitions are out of date,
+**How it showed.** A function is renamed while a table of a view that calls it is locked exclusively, and the source is lost before that lock ends. `promote --source-lost` says that the definitions are out of date,
 lists the view as left out, exits with 1, and gives no grants until it is run again with `--accept-old-grants`. It says and withholds the same if the source is lost before the next reading, at most 5 s after:
 - `ALTER EXTENSION`;
 - a `GRANT` or `COMMENT` on an object that is locked exclusively, or whose table is;
@@ -19,7 +19,10 @@ lists the view as left out, exits with 1, and gives no grants until it is run ag
 Publishing no such commit was built as a prototype: `DefinitionFollower.publish` rolled back while the replay lacked DDL. In the case, an insert into an unrelated table was then not published while the lock lasted (15 s),
 and the promotion said and withheld the same as before. It ends at what has been applied, and not at what has been published. To end before the DDL it would have to discard every later commit, for the sake of one view that it lists. So that was not kept.
 
-Not tried: making the unprinted object under the former names, and renaming afterwards; finding the members that `ALTER EXTENSION` has changed by its locks.
+Making the unprinted object under the former names, and renaming afterwards, [has fixed](a-rename-beside-a-lock-lost-a-view.md) the renames of tables and columns under a plain view of the same owner.
+Holding the commit in capture instead would stop the queues for as long as the lock lasts, so a lost source would cost more, and not less.
+
+Not tried: former names for routines, types and schemas, or for policies; finding the members that `ALTER EXTENSION` has changed by its locks.
 
 **Checked.** It exited with 0, and now exits with 1 until the operator accepts. Two cases that it did not notice at all [are fixed](replayed-definitions-could-be-out-of-date-unsaid.md).
 

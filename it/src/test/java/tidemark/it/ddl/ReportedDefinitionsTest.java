@@ -162,6 +162,13 @@ class ReportedDefinitionsTest {
         locker.execute("COMMIT");
       }
       follower.takeReports();
+      assertThat(follower.replay().hasAllDdl(List.of())).as("only a name has changed").isTrue();
+      assertThat(follower.replay().body()).containsPattern("RENAME COLUMN.*CREATE VIEW");
+      try (OpenTransaction locker = OpenTransaction.on(source.database(), "BEGIN; LOCK other")) {
+        source.execute("ALTER VIEW both_ RENAME k TO number");
+        locker.execute("COMMIT");
+      }
+      follower.takeReports();
       assertThat(follower.replay().hasAllDdl(List.of())).as("the view is out of date").isFalse();
       assertThat(follower.replay().body()).doesNotContain("CREATE VIEW");
 

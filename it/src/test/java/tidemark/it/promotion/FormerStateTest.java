@@ -67,7 +67,7 @@ class FormerStateTest {
       ALTER EVENT TRIGGER fail ENABLE ALWAYS
       """;
 
-  private static final String REQUEST = "UPDATE tidemark_data.full_resync SET requested = true";
+  static final String REQUEST = "UPDATE tidemark_data.full_resync SET requested = true";
 
   static final String HELD_UP =
       "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep' AND application_name = 'tidemark load'";

@@ -66,15 +66,33 @@ class LastRevokeTest {
     }
   }
 
-  /** No reading is complete while the lock lasts. */
+  /** No reading is complete while the lock lasts, and no command can print the view. */
   @SideBySide
   @Test
-  void soIsAGrantBesideALongLock() throws SQLException {
-    try (Replication replication = Replication.of(SCHEMA, "CREATE TABLE busy (id serial)")) {
+  void soAreAGrantAndRenamesBesideALongLock() throws SQLException {
+    String owner = "owner_of_renamed_rates";
+    String views =
+        """
+        CREATE TABLE busy (id serial); CREATE ROLE %1$s; CREATE SCHEMA books AUTHORIZATION %1$s;
+        GRANT SELECT ON busy TO %1$s; SET ROLE %1$s;
+        CREATE TABLE books.rates (id int PRIMARY KEY, bid int, ask int); INSERT INTO books.rates VALUES (1, 2, 3);
+        CREATE VIEW books.bids AS SELECT bid FROM books.rates LEFT JOIN busy USING (id);
+        GRANT USAGE ON SCHEMA books TO pg_monitor; GRANT SELECT ON books.bids TO pg_monitor; RESET ROLE
+        """;
+    try (Replication replication = Replication.of(SCHEMA, views.formatted(owner))) {
       replication.catchUp();
       awaitDefinitions(replication, replication.replica());
       try (OpenTransaction unused = OpenTransaction.on(replication.source(), "BEGIN; LOCK busy")) {
         replication.source().execute("GRANT SELECT ON again TO pg_monitor");
+        replication
+            .source()
+            .execute(
+                "ALTER TABLE books.rates RENAME TO \"Old rates\"",
+                "SET ROLE %s; CREATE TABLE books.rates (id int PRIMARY KEY, bid int); RESET ROLE"
+                    .formatted(owner),
+                "ALTER TABLE books.\"Old rates\" RENAME bid TO swap",
+                "ALTER TABLE books.\"Old rates\" RENAME ask TO bid",
+                "ALTER TABLE books.\"Old rates\" RENAME swap TO ask");
         replication.catchUp();
         replication.run().kill();
       }
@@ -83,6 +101,9 @@ class LastRevokeTest {
       assertThat(promote(replication.cluster(), "--source-lost", "--replica=" + uri).leftOut())
           .isEmpty();
       assertThat(refusal(replication.replica(), "SET ROLE pg_monitor; TABLE again")).isEmpty();
+      assertThat(refusal(replication.replica(), "SET ROLE pg_monitor; TABLE books.bids")).isEmpty();
+      assertThat(replication.replica().rows("TABLE books.bids")).containsExactly("2");
+      Promotions.assertSameSchema(replication.replica(), replication.source());
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -70,6 +72,56 @@ class SpareServersTest {
       PromotionReport report =
           promote(replication.cluster(), throughOld[1], throughOld[2], OTHERS_STOPPED);
       assertThat(report.text()).contains(RESTARTED, "If another head has read");
+    }
+  }
+
+  /** A resync of all tables fills the first copy anew, which is the old head's or the other's. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norWhileACopyIsFilledAnew(int copyOfOldHead) {
+    try (Site site = Site.start(TWO_RACKS, Site::smallServer);
+        Replication replication = Replication.between(source(), site, all -> all)) {
+      List<Rack> racks = racks(replication, site);
+      if (!racks.get(0).copy().equals(site.copies().get(copyOfOldHead))) {
+        racks.get(0).halt();
+        replication.awaitRows(racks.get(1).head().database(), COUNT, "0");
+        racks.get(0).restart();
+        racks = List.of(racks.get(1), racks.get(0));
+      }
+      Rack old = racks.get(0);
+      Rack next = racks.get(1);
+      old.halt();
+      replication.source().execute("INSERT INTO t VALUES (1)");
+      replication.awaitRows(next.head().database(), COUNT, "1");
+      replication.run().kill();
+      if (copyOfOldHead == 0) {
+        old.copy().postgres().restart();
+      }
+      Database refilled = site.copies().get(0).database();
+      refilled.execute(FormerStateTest.HOLD_UP_SYNC, FormerStateTest.REQUEST);
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(refilled.rows(FormerStateTest.HELD_UP))
+                  .as(replication.cluster()::logTails)
+                  .isNotEmpty());
+      replication.run().kill();
+      old.halt();
+      old.restart();
+      String named = ":" + next.copy().postgres().port();
+      LocalCluster cluster = replication.cluster();
+
+      for (String last : List.of("--dry-run", "--yes")) {
+        assertThat(finish(cluster.command("promote", "--source-lost", through(old), last), 1))
+            .contains("been replaced", named);
+      }
+
+      next.halt();
+      assertThat(finish(cluster.command("promote", "--source-lost", through(old), "--yes"), 1))
+          .contains(OTHERS_STOPPED, named);
+      assertThat(promote(cluster, "--source-lost", through(old), OTHERS_STOPPED).text())
+          .contains("If another head has read");
     }
   }
 

@@ -175,15 +175,21 @@ class WayBackTest {
       Database first = drill.first();
       String table = "BEGIN READ WRITE; CREATE SCHEMA mine; CREATE TABLE mine.ledger AS SELECT 1";
       String object = "BEGIN READ WRITE; SELECT lo_from_bytea(4711, 'contract')";
-      String onPurpose = "BEGIN; SET default_transaction_read_only = off; COMMIT; ";
+      String writable = "BEGIN; SET default_transaction_read_only = off; COMMIT; ";
+      String onPurpose = "BEGIN; SET tidemark.allow_own_data = on; COMMIT; ";
       SoftAssertions softly = new SoftAssertions();
 
       drill.switchOver("--no-verify");
 
-      softly.assertThat(answer(first, "keeper", table)).isEqualTo("25006");
-      for (String write : List.of(table, object, "BEGIN READ WRITE; SELECT lo_creat(-1)")) {
-        softly.assertThat(answer(first, "postgres", write)).as(write).isEqualTo("25006");
+      for (String start : List.of("", writable)) {
+        softly.assertThat(answer(first, "keeper", start + table)).isEqualTo("25006");
+        for (String write : List.of(table, object, "BEGIN READ WRITE; SELECT lo_creat(-1)")) {
+          softly.assertThat(answer(first, "postgres", start + write)).as(write).isEqualTo("25006");
+        }
       }
+      softly
+          .assertThat(answer(first, "postgres", writable + "CREATE TEMP TABLE scratch ()"))
+          .isEmpty();
       softly.assertThat(answer(first, "keeper", onPurpose + table)).isEmpty();
       softly.assertThat(answer(first, "postgres", onPurpose + object)).isEqualTo("4711");
       first.execute(

@@ -93,6 +93,8 @@ public final class DryRun {
           if (goingBack.isEmpty()) {
             note(preparation::preview);
             checkSite(scope, reachable);
+          } else {
+            notes.addAll(preparation.checkOtherCopies());
           }
         });
   }

@@ -130,6 +130,19 @@ final class FormerStates {
     return endings().received().lsn();
   }
 
+  /** For each shard, how far the state that it would go back to reaches. */
+  List<ReplacedHeadCheck.Reach> reaches() throws SQLException {
+    List<ReplacedHeadCheck.Reach> reaches = new ArrayList<>();
+    for (SiteServer copy : endings().shards()) {
+      Lsn last =
+          former.containsKey(copy)
+              ? new FormerState(copy.session()).lastCommit()
+              : copy.lastCommit();
+      reaches.add(new ReplacedHeadCheck.Reach(copy.shard(), stateOf(copy).resolved(), last));
+    }
+    return reaches;
+  }
+
   /** Fails if that state lacks a table which the operator has not given up. It changes nothing. */
   void check(PromotionChoice choice) throws SQLException {
     Endings endings = endings();

@@ -65,10 +65,12 @@ final class Preparation {
     checkRequest();
     Optional<String> goingBack = noteOfFormerState();
     if (goingBack.isPresent()) {
-      UnreachedServersCheck.check(request, reachable);
+      List<String> notes = new ArrayList<>(checkOtherCopies());
+      notes.forEach(listener::say);
       hooks.confirm(goingBack.get());
       checkFormerState();
-      return new Drained(PromotionInputs.ofLostSource(Lsn.ZERO, List.of(goingBack.get()), 0));
+      notes.add(0, goingBack.get());
+      return new Drained(PromotionInputs.ofLostSource(Lsn.ZERO, notes, 0));
     }
     List<String> doubts = new ArrayList<>(preview());
     new PreFenceChecks(reachable.best()).omissions(!request.sourceLost()).forEach(listener::say);
@@ -151,13 +153,10 @@ final class Preparation {
    * was named. Fails if the site cannot be promoted.
    */
   List<String> preview() throws SQLException {
-    List<String> doubtsOfHead = List.of();
     if (!request.sourceLost()) {
       checkNoResyncIsPending(request.config().orElseThrow().replica());
-    } else if (request.replicator().isEmpty()) {
-      doubtsOfHead = ReplacedHeadCheck.check(reachable, reachable.tried());
     }
-    UnreachedServersCheck.check(request, reachable);
+    List<String> doubtsOfHead = checkOtherCopies();
     ReachableServers.Best best = reachable.best();
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -183,6 +182,19 @@ final class Preparation {
     }
     lines.forEach(listener::say);
     return doubtsOfHead;
+  }
+
+  /**
+   * Fails if the site's other servers have shown readers more, or could go on serving them. Returns
+   * the doubts about a head that was named.
+   */
+  List<String> checkOtherCopies() throws SQLException {
+    List<String> doubts =
+        request.sourceLost() && request.replicator().isEmpty()
+            ? ReplacedHeadCheck.check(reachable, reachable.tried())
+            : List.of();
+    UnreachedServersCheck.check(request, reachable);
+    return doubts;
   }
 
   /** The drain would set it off, and leave it half done. None begins while this copy is away. */

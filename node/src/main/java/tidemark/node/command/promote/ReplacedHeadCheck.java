@@ -21,6 +21,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.SiteServer.CopyContents;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.PromotedPeers;
+import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.head.ForeignServer;
 
 /**
@@ -30,6 +31,9 @@ import tidemark.node.io.replica.head.ForeignServer;
 final class ReplacedHeadCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ReplacedHeadCheck.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** How far the state that a copy would give reaches. */
+  record Reach(Shard shard, Lsn resolved, Lsn lastCommit) {}
 
   private ReplacedHeadCheck() {}
 
@@ -49,18 +53,17 @@ final class ReplacedHeadCheck {
     }
     String replicator = head.get().session().text("SELECT replicator FROM tidemark_data.head");
     long epoch = head.get().published().epoch();
-    ReachableServers.Best best = reachable.best();
-    Lsn reached = best.resolved().lsn();
-    Lsn last = Lsn.ZERO;
+    FormerStates former = new FormerStates(reachable);
+    List<Reach> shards = former.areNeeded() ? former.reaches() : reaches(reachable.best());
+    Lsn reached = shards.stream().map(Reach::resolved).reduce(Lsn.MAX, Lsn::min);
+    Lsn last = shards.stream().map(Reach::lastCommit).reduce(Lsn.ZERO, Lsn::max);
     Set<Shard> ahead = new HashSet<>();
-    for (SiteServer copy : best.shards()) {
-      last = last.max(copy.lastCommit());
-      if (!reached.covers(copy.contents().orElseThrow().resolved().lsn())) {
-        ahead.add(copy.shard());
-      }
-    }
+    shards.stream()
+        .filter(copy -> !reached.covers(copy.resolved()))
+        .forEach(copy -> ahead.add(copy.shard()));
     List<String> doubts = new ArrayList<>();
     Optional<DatabaseUri> witness = Optional.empty();
+    boolean isCertain = false;
     int unknown = 0;
     for (DatabaseUri copy : others) {
       try (Scope scope = new Scope()) {
@@ -83,7 +86,12 @@ final class ReplacedHeadCheck {
           if (!HeadEpoch.isAtLeast(epoch, contents.get().fence())
               && !reached.covers(SiteServer.lastCommit(session))) {
             witness = Optional.of(copy);
+            isCertain = true;
           }
+        }
+        // A copy that is filled anew has forgotten which head it followed.
+        if (!isCertain && hasFormerCommitsAbove(session, replicator, reached)) {
+          witness = Optional.of(copy);
         }
       } catch (SQLException e) {
         unknown++;
@@ -94,14 +102,33 @@ final class ReplacedHeadCheck {
       }
     }
     // A head publishes only what some copy of every shard has.
-    if (witness.isPresent() && ahead.size() + unknown >= best.shards().size()) {
+    if (witness.isPresent() && ahead.size() + unknown >= shards.size()) {
       throw new ProblemException(
-          "the head %s has been replaced by another".formatted(head.get().uri()),
+          "the head %s %s been replaced by another"
+              .formatted(head.get().uri(), isCertain ? "has" : "may have"),
           "Its copies reach only %s, and %s has later commits, which readers may have seen. Nothing was changed."
               .formatted(reached, witness.get()),
           "Name the other head with --replica, or give the cluster file with --config. To give those commits up, stop that copy.");
     }
     return doubts;
+  }
+
+  private static List<Reach> reaches(ReachableServers.Best best) throws SQLException {
+    List<Reach> reaches = new ArrayList<>();
+    for (SiteServer copy : best.shards()) {
+      Lsn resolved = copy.contents().orElseThrow().resolved().lsn();
+      reaches.add(new Reach(copy.shard(), resolved, copy.lastCommit()));
+    }
+    return reaches;
+  }
+
+  private static boolean hasFormerCommitsAbove(Session copy, String replicator, Lsn reached)
+      throws SQLException {
+    FormerState former = new FormerState(copy);
+    return copy.hasRelation("tidemark_data.former")
+        && copy.queryBoolean("SELECT id = ? FROM tidemark_data.setup", replicator)
+        && former.range().filter(range -> !reached.covers(range.resolved())).isPresent()
+        && !reached.covers(former.lastCommit());
   }
 
   /**

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -48,6 +50,8 @@ public final class DefinitionReplay {
               .thenComparing(item -> !item.get("owns").asBoolean())
               .thenComparing(item -> item.get("role").asText()));
 
+  private static final List<String> WITH_OTHERS_NAMES = List.of("DEFAULT", "PROTECTION", "RULE");
+
   private static final Map<String, Class<? extends Definitions.Item>> FOR_READERS =
       Map.of(
           "names", Definitions.Name.class,
@@ -61,6 +65,10 @@ public final class DefinitionReplay {
 
     boolean isStatement(String stage) {
       return list.equals("statements") && fields.get("stage").asText().equals(stage);
+    }
+
+    Item withSql(String sql) {
+      return new Item(list, fields.<ObjectNode>deepCopy().put("sql", sql));
     }
 
     /** A report has only the roles of its own objects, so none is ever taken away. */
@@ -88,6 +96,9 @@ public final class DefinitionReplay {
 
   /** The objects that have changed, and could not be printed since. */
   private final Set<Integer> unprinted = new HashSet<>();
+
+  /** Those of them that are views, and in which only the names of relations and columns have. */
+  private final Map<Integer, FormerNames> onlyRenamed = new HashMap<>();
 
   /** The transaction of each report that the reading has seen, in order. */
   private final List<Long> alreadyRead = new ArrayList<>();
@@ -135,7 +146,11 @@ public final class DefinitionReplay {
       part.path("busy").forEach(id -> printed.remove(id.asInt()));
       news = itemsOf(part);
     }
+    if (unread) {
+      noteRename(Sets.difference(owners, printed), printed, news);
+    }
     unprinted.removeAll(printed);
+    onlyRenamed.keySet().removeAll(printed);
     if (unread) {
       unprinted.addAll(Sets.difference(owners, printed));
       if (report.renames() || report.body().isEmpty()) {
@@ -160,14 +175,101 @@ public final class DefinitionReplay {
     return edits;
   }
 
+  /**
+   * A command that renames does nothing else. So if a report shows one rename, the objects that it
+   * could not print have only had that name in their text.
+   */
+  private void noteRename(Set<Integer> skipped, Set<Integer> printed, List<Item> news) {
+    if (skipped.isEmpty()) {
+      return;
+    }
+    Map<Integer, List<Item>> after = news.stream().collect(Collectors.groupingBy(Item::owner));
+    List<Integer> renamed =
+        Sets.difference(printed, unprinted).stream()
+            .filter(owner -> isRenamed(itemsOf(owner), after.getOrDefault(owner, List.of())))
+            .toList();
+    for (int view : skipped) {
+      Optional<FormerNames> names =
+          unprinted.contains(view)
+              ? Optional.ofNullable(onlyRenamed.remove(view))
+              : creationOfPlainView(view).map(FormerNames::new);
+      if (names.isPresent() && renamed.size() == 1 && haveOneOwner(view, renamed.get(0))) {
+        names.get().add(renamed.get(0), named(itemsOf(renamed.get(0))).orElseThrow());
+        onlyRenamed.put(view, names.get());
+      }
+    }
+  }
+
+  private static boolean isRenamed(Collection<Item> before, Collection<Item> after) {
+    boolean hasParents =
+        in("relations", after).anyMatch(relation -> !relation.get("parents").isEmpty());
+    return named(before)
+        .flatMap(then -> named(after).filter(now -> then.isRenamedIn(now, hasParents)))
+        .isPresent();
+  }
+
+  /** The view's owner is the one who renames. */
+  private boolean haveOneOwner(int view, int relation) {
+    return Stream.concat(in("names", itemsOf(view)), in("names", itemsOf(relation)))
+            .map(name -> name.get("role"))
+            .distinct()
+            .count()
+        == 1;
+  }
+
+  /** Empty if a trigger, rule or default of the view may have names in it too. */
+  private Optional<String> creationOfPlainView(int view) {
+    Set<Item> own = itemsOf(view);
+    return own.stream().anyMatch(item -> WITH_OTHERS_NAMES.stream().anyMatch(item::isStatement))
+        ? Optional.empty()
+        : own.stream()
+            .filter(item -> item.isStatement("CODE"))
+            .map(item -> item.fields().path("sql").asText())
+            .filter(sql -> sql.startsWith("CREATE VIEW "))
+            .findAny();
+  }
+
+  /** Empty unless these are the items of a relation. */
+  private static Optional<FormerNames.Named> named(Collection<Item> items) {
+    return in("names", items)
+        .filter(name -> name.get("kind").asText().equals("RELATION"))
+        .map(name -> SqlText.parts(name.get("name").asText()))
+        .filter(parts -> parts.size() == 2)
+        .findAny()
+        .map(parts -> new FormerNames.Named(parts.get(0), parts.get(1), columnsIn(items)));
+  }
+
+  private static Map<Integer, String> columnsIn(Collection<Item> items) {
+    return in("relations", items)
+        .map(relation -> Json.read(Json.write(relation.get("columns")), Definitions.Column[].class))
+        .flatMap(Stream::of)
+        .collect(
+            Collectors.toMap(
+                Definitions.Column::number, Definitions.Column::unquoted, (one, other) -> one));
+  }
+
+  private static Stream<JsonNode> in(String list, Collection<Item> items) {
+    return items.stream().filter(item -> item.list().equals(list)).map(Item::fields);
+  }
+
+  /** For the views that can be made under their {@link FormerNames}. */
+  private Map<Integer, String> scriptsOfRenamedViews() {
+    Map<Integer, String> scripts = new HashMap<>();
+    if (!onlyRenamed.isEmpty()) {
+      Map<Integer, FormerNames.Named> present = new HashMap<>();
+      byOwner.forEach((owner, own) -> named(own).ifPresent(named -> present.put(owner, named)));
+      onlyRenamed.forEach(
+          (view, names) -> names.script(present).ifPresent(script -> scripts.put(view, script)));
+    }
+    return scripts;
+  }
+
   /** A function or view that is listed as left out is better than one with a former meaning. */
   private void withdrawCode(int owner) {
-    for (Item item : List.copyOf(byOwner.getOrDefault(owner, Set.of()))) {
+    for (Item item : List.copyOf(itemsOf(owner))) {
       if (item.isStatement("FUNCTION") || item.isStatement("CODE")) {
-        ObjectNode failing = item.fields().deepCopy();
-        failing.put("sql", DefinitionPrinter.failing("its last change could not be printed"));
         remove(item);
-        add(new Item(item.list(), failing));
+        add(item.withSql(DefinitionPrinter.failing("its last change could not be printed")));
       }
     }
   }
@@ -179,7 +281,7 @@ public final class DefinitionReplay {
       after.removeAll(edit.removed());
       after.addAll(edit.added());
     }
-    Set<Item> before = byOwner.getOrDefault(owner, Set.of());
+    Set<Item> before = itemsOf(owner);
     before.stream().filter(Item::makesRole).forEach(after::add);
     Edit edit =
         new Edit(
@@ -222,7 +324,7 @@ public final class DefinitionReplay {
    */
   public boolean hasAllDdl(List<Long> transactions) {
     return !inDoubt
-        && unprinted.isEmpty()
+        && scriptsOfRenamedViews().keySet().containsAll(unprinted)
         && !reading
             .snapshot()
             .missesAny(transactions.stream().filter(it -> !byTransaction.containsKey(it)).toList());
@@ -253,7 +355,7 @@ public final class DefinitionReplay {
   /** Those of one object, and its bindings, with quotes around these words. */
   public Definitions namesAndStatementsOf(int owner, Set<String> wordsToQuote) {
     List<Definitions.Item> found = new ArrayList<>();
-    for (Item item : byOwner.getOrDefault(owner, Set.of())) {
+    for (Item item : itemsOf(owner)) {
       Class<? extends Definitions.Item> type = FOR_READERS.get(item.list());
       if (type != null) {
         ArrayNode copy = body.arrayNode().add(item.fields().<JsonNode>deepCopy());
@@ -279,11 +381,17 @@ public final class DefinitionReplay {
             .filter(this::isSequenceOfFormerIdentity)
             .map(Item::owner)
             .collect(Collectors.toSet());
+    Map<Integer, String> scripts = scriptsOfRenamedViews();
     for (String list : DefinitionReader.LISTS) {
       List<JsonNode> kept = new ArrayList<>();
       items.stream()
           .filter(item -> item.list().equals(list) && !gone.contains(item.owner()))
           .filter(item -> !tiesSequenceThatHasLeft(item))
+          .map(
+              item ->
+                  scripts.containsKey(item.owner()) && item.isStatement("CODE")
+                      ? item.withSql(scripts.get(item.owner()))
+                      : item)
           .forEach(item -> kept.add(item.fields()));
       kept.sort(ORDER.getOrDefault(list, BY_OWNER));
       result.putArray(list).addAll(kept);
@@ -307,6 +415,10 @@ public final class DefinitionReplay {
         && byOwner.getOrDefault((int) item.fields().get("rank").asLong(), Set.of()).stream()
             .filter(it -> it.list().equals("sequences"))
             .noneMatch(it -> it.fields().path("owned_by").asInt(item.owner()) == item.owner());
+  }
+
+  private Set<Item> itemsOf(int owner) {
+    return byOwner.getOrDefault(owner, Set.of());
   }
 
   private static List<Item> itemsOf(ObjectNode body) {

@@ -12,7 +12,9 @@ BEGIN
     BEGIN
       EXECUTE pg_catalog.format('DROP FUNCTION pg_catalog.%I(%s)', f.proname, f.types);
     EXCEPTION WHEN dependent_objects_still_exist THEN
-      EXECUTE pg_catalog.replace(pg_catalog.pg_get_functiondef(f.oid), 'information_schema.', 'pg_catalog.');
+      -- What uses it goes on to the built-in one, and is no longer refused.
+      EXECUTE pg_catalog.regexp_replace(
+        pg_catalog.pg_get_functiondef(f.oid), 'IF current_setting.*RETURN information_schema[.]', 'RETURN pg_catalog.');
       EXECUTE pg_catalog.format('ALTER FUNCTION pg_catalog.%I(%s) RENAME TO _tm_old_%s', f.proname, f.types, f.oid);
     END;
     EXECUTE pg_catalog.format('ALTER FUNCTION information_schema.%I(%s) SET SCHEMA pg_catalog', f.proname, f.types);

@@ -17,10 +17,11 @@ BEGIN
       CREATE FUNCTION pg_catalog.%1$I(%2$s) RETURNS oid LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
       BEGIN
         IF current_setting('tidemark.own_session', true) IS DISTINCT FROM 'on'
-          AND (current_setting('default_transaction_read_only')::bool OR to_regnamespace('tidemark_switchover') IS NOT NULL)
+          AND (nullif(current_setting('tidemark.allow_own_data', true), '')::bool IS NOT TRUE
+            OR to_regnamespace('tidemark_switchover') IS NOT NULL)
         THEN
           RAISE 'this database is no longer the primary' USING ERRCODE = '25006',
-            HINT = 'For a large object that only this replica has, run SET default_transaction_read_only = off after the switchover.';
+            HINT = 'For a large object that only this replica has, run SET tidemark.allow_own_data = on after the switchover.';
         END IF;
         RETURN information_schema.%1$I(%3$s);
       END $body$;

@@ -129,6 +129,14 @@ public record FormerState(Session session) {
     return session.first("SELECT lowest, resolved FROM tidemark_data.former", FormerState::rangeIn);
   }
 
+  /** The latest commit of which any channel had applied a part. */
+  public Lsn lastCommit() throws SQLException {
+    return new Lsn(
+        session.number(
+            "SELECT max((body::tidemark_data.channel).applied_lsn) FROM tidemark_data.former_row"
+                + " WHERE relation = 'tidemark_data.channel'"));
+  }
+
   private static Range rangeIn(ResultSet row) throws SQLException {
     return new Range(new Lsn(row.getLong(1)), new Lsn(row.getLong(2)));
   }

@@ -1,0 +1,132 @@
+package tidemark.node.io.definitions;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * The names under which a view was last printed, if a rename could not print it again. The view is
+ * made while its relations have those names, so that PostgreSQL binds them, and no text is edited.
+ */
+final class FormerNames {
+  /**
+   * What a relation and its columns are called.
+   *
+   * @param name not quoted, like the others
+   * @param columns by their numbers; empty for a view or a sequence
+   */
+  record Named(String schema, String name, Map<Integer, String> columns) {
+    /**
+     * Whether the change to {@code after} is one that is renamed back here. An inherited column is
+     * renamed with its parent's.
+     */
+    boolean isRenamedIn(Named after, boolean hasParents) {
+      return schema.equals(after.schema)
+          && columns.keySet().equals(after.columns.keySet())
+          && (!name.equals(after.name) || (!hasParents && !columns.equals(after.columns)));
+    }
+
+    private String qualified(String called) {
+      return Sql.name(schema) + "." + Sql.name(called);
+    }
+  }
+
+  private final String creation;
+  private final Map<Integer, Named> former = new TreeMap<>();
+
+  /** {@code creation} is the view's statement as it was last printed. */
+  FormerNames(String creation) {
+    this.creation = creation;
+  }
+
+  /** Notes what a relation was called before a rename. Only the first counts. */
+  void add(int relation, Named before) {
+    former.putIfAbsent(relation, before);
+  }
+
+  /** The statements that make the view. Empty if a relation is gone, or in another schema. */
+  Optional<String> script(Map<Integer, Named> present) {
+    Renames renames = new Renames();
+    Map<String, Map<Integer, String>> wantedBySchema = new TreeMap<>();
+    for (Map.Entry<Integer, Named> each : former.entrySet()) {
+      Named then = each.getValue();
+      Named now = present.get(each.getKey());
+      if (now == null || !now.schema().equals(then.schema())) {
+        return Optional.empty();
+      }
+      String table = now.qualified(now.name());
+      renames.add(
+          now.columns(),
+          then.columns(),
+          (from, to) ->
+              "ALTER TABLE %s RENAME COLUMN %s TO %s"
+                  .formatted(table, Sql.name(from), Sql.name(to)));
+      wantedBySchema
+          .computeIfAbsent(then.schema(), unused -> new TreeMap<>())
+          .put(each.getKey(), then.name());
+    }
+    wantedBySchema.forEach(
+        (schema, wanted) -> {
+          Map<Integer, String> inSchema = new HashMap<>();
+          present.forEach(
+              (id, named) -> {
+                if (named.schema().equals(schema)) {
+                  inSchema.put(id, named.name());
+                }
+              });
+          renames.add(
+              inSchema,
+              wanted,
+              (from, to) ->
+                  "ALTER TABLE %s.%s RENAME TO %s"
+                      .formatted(Sql.name(schema), Sql.name(from), Sql.name(to)));
+        });
+    return Optional.of(renames.around(creation));
+  }
+
+  /** Renames, and those that undo them. */
+  private static final class Renames {
+    private final List<String> there = new ArrayList<>();
+    private final Deque<String> back = new ArrayDeque<>();
+
+    /** Names may have been exchanged or taken since, so their holders first step aside. */
+    void add(
+        Map<Integer, String> present, Map<Integer, String> wanted, BinaryOperator<String> rename) {
+      Map<Integer, String> moving = new TreeMap<>(present);
+      moving
+          .entrySet()
+          .removeIf(
+              each ->
+                  wanted.containsKey(each.getKey())
+                      ? wanted.get(each.getKey()).equals(each.getValue())
+                      : !wanted.containsValue(each.getValue()));
+      moving.forEach((id, name) -> add(rename, name, aside(id)));
+      moving.keySet().stream()
+          .filter(wanted::containsKey)
+          .forEach(id -> add(rename, aside(id), wanted.get(id)));
+    }
+
+    private void add(BinaryOperator<String> rename, String from, String to) {
+      there.add(rename.apply(from, to));
+      back.addFirst(rename.apply(to, from));
+    }
+
+    private static String aside(int id) {
+      return "_tm_aside_" + Integer.toUnsignedString(id);
+    }
+
+    String around(String statement) {
+      List<String> all = new ArrayList<>(there);
+      all.add(statement);
+      all.addAll(back);
+      return String.join(";\n", all);
+    }
+  }
+}
