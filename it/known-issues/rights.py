@@ -54,22 +54,6 @@ def view_given_to_a_superuser_stops_a_plain_roles_site(rig):
     assert rig.caught_up(30), "the site stands still"
 
 
-@expected_to_fail("a-policy-can-reach-the-catalogs-unnoticed", fails_with="and on the source only row 1")
-@case()
-def policy_puts_a_catalogs_name_together(rig):
-    """The policy hides all rows while the table embargo exists. An unlogged one is not on the replica."""
-    create_roles(rig)
-    rig.follow(LOANS + """CREATE UNLOGGED TABLE embargo (id int PRIMARY KEY);
-        CREATE FUNCTION is_released() RETURNS bool STABLE LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN
-          EXECUTE 'SELECT count(*) FROM pg_' || 'class WHERE relname = ''embargo'' AND relpersistence = ''u''' INTO n;
-          RETURN n = 0;
-        END $$;
-        CREATE POLICY released ON loans USING (is_released())""")
-    staged(lambda: loans_of_ann(rig.replica), "she cannot read")
-    assert loans_of_ann(rig.source) == [(1,)], "the set-up has failed"
-    assert (2,) not in (rows := loans_of_ann(rig.replica)), f"ann reads {rows}, and on the source only row 1"
-
-
 @expected_to_fail("an-old-snapshot-runs-a-replaced-aggregate", fails_with="the snapshot first gave")
 @case()
 def old_snapshot_runs_a_replaced_aggregate(rig):
@@ -84,23 +68,11 @@ def old_snapshot_runs_a_replaced_aggregate(rig):
     assert refused(after) or after == before, f"the snapshot first gave {before}, and then {after}"
 
 
-@expected_to_fail("a-users-view-keeps-a-former-aggregate", fails_with="the view gives")
+@expected_to_fail("a-readers-own-search-goes-by-the-replicas-dictionaries", fails_with="the replica misses")
 @case()
-def users_view_keeps_a_former_aggregate(rig):
-    """The source drops an aggregate that a view of the replica's superuser calls."""
-    rig.follow("CREATE TABLE fees (n int PRIMARY KEY); INSERT INTO fees VALUES (5); CREATE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int)")
-    rig.replica.sql("CREATE VIEW mine AS SELECT total(n) FROM fees")
-    rig.source.sql("DROP AGGREGATE total(int); CREATE AGGREGATE total(int) (SFUNC = int84pl, STYPE = int8, INITCOND = 100)")
-    assert rig.caught_up(120), "the set-up has failed"
-    answer = attempt(rig.replica, "TABLE mine")
-    assert answer != [(5,)], f"the view gives {answer}, by an aggregate that the source no longer has"
-
-
-@expected_to_fail("text-search-goes-by-the-replicas-dictionaries", fails_with="the replica's view misses")
-@case()
-def view_searches_text_by_another_dictionary(rig):
+def reader_searches_text_by_another_dictionary(rig):
     """The source has altered a built-in dictionary."""
-    rig.follow("""ALTER TEXT SEARCH DICTIONARY english_stem (StopWords);
-        CREATE VIEW found AS SELECT to_tsvector('english', 'the loan') @@ 'the'::tsquery""")
-    assert rig.source.sql("TABLE found") == [(True,)], "the set-up has failed"
-    assert attempt(rig.replica, "TABLE found") != [(False,)], "the replica's view misses the word"
+    rig.follow("ALTER TEXT SEARCH DICTIONARY english_stem (StopWords)")
+    search = "SELECT to_tsvector('english', 'the loan') @@ 'the'::tsquery"
+    assert rig.source.sql(search) == [(True,)], "the set-up has failed"
+    assert attempt(rig.replica, search) != [(False,)], "the replica misses the word"

@@ -13,14 +13,12 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A guarded function that builds a row can read a later state than its statement](a-guarded-row-constructor-can-get-its-own-snapshot.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promoted table ignores `tidemark.as_of`](a-promoted-table-ignores-as-of.md) |
+| Wrong answer | [A reader's own search goes by the replica's built-in dictionary](a-readers-own-search-goes-by-the-replicas-dictionaries.md) |
 | Wrong answer | [A revert can splice two histories into a logical replication stream](a-revert-can-splice-the-replication-stream.md) |
-| Wrong answer | [A user's view goes on calling an aggregate that the source has dropped](a-users-view-keeps-a-former-aggregate.md) |
-| Wrong answer | [A view searches text by the replica's built-in dictionary](text-search-goes-by-the-replicas-dictionaries.md) |
 | Wrong answer | [A wait confirms a write of a restored source that capture has not refused yet](a-wait-confirms-a-write-of-a-restored-source.md) |
 | Wrong answer | [An old snapshot runs an aggregate that has been replaced since](an-old-snapshot-runs-a-replaced-aggregate.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
-| Security | [A policy can reach the replica's catalogs unnoticed](a-policy-can-reach-the-catalogs-unnoticed.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
@@ -333,12 +331,14 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A user's object on the replica answered for a new table of that name](users-object-answers-for-a-new-table.md) |
 | Wrong answer | [A user's table answered for a closed table that had no view](a-users-table-answers-for-a-closed-one.md) |
 | Wrong answer | [A user's table in a schema that Tidemark may not use answered for a new table](a-table-in-a-private-schema-answered-for-a-new-one.md) |
+| Wrong answer | [A user's view goes on calling an aggregate that the source has dropped](a-users-view-keeps-a-former-aggregate.md) |
 | Wrong answer | [A user's view lost or swapped the columns that the source renamed in a view](a-users-view-lost-a-renamed-column.md) |
 | Wrong answer | [A user's view stayed on the old body of a function](a-users-view-stayed-on-a-replaced-function.md) |
 | Wrong answer | [A value kept the name of a temporary table](a-value-kept-the-name-of-a-temporary-table.md) |
 | Wrong answer | [A value showed a role's old name](a-value-showed-a-roles-old-name.md) |
 | Wrong answer | [A very short restore of the source went unnoticed if its commits had the same LSNs and times](short-restore-with-the-same-commit-times-goes-unnoticed.md) |
 | Wrong answer | [A view searched text by the replica's configuration](a-view-searched-text-by-another-configuration.md) |
+| Wrong answer | [A view searches text by the replica's built-in dictionary](text-search-goes-by-the-replicas-dictionaries.md) |
 | Wrong answer | [A view that was copied to the replica by hand survived a promotion, though it had gone stale](a-stale-copy-of-a-view-survived-a-promotion.md) |
 | Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
 | Wrong answer | [A virtual column outlived an upgrade of the replica's libraries](a-virtual-column-outlived-an-upgrade-of-the-replica.md) |
@@ -471,6 +471,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A note could be read from another role's sequence, with the installer's rights](a-note-could-be-read-from-a-strangers-sequence.md) |
 | Security | [A placeholder's grant to `PUBLIC` could reach another table's view](a-placeholders-grant-could-reach-another-tables-view.md) |
 | Security | [A planned promotion let a read-only role write](a-promotion-let-a-read-only-role-write.md) |
+| Security | [A policy can reach the replica's catalogs unnoticed](a-policy-can-reach-the-catalogs-unnoticed.md) |
 | Security | [A policy that looks a name up showed hidden rows](a-policy-went-by-the-replicas-catalogs.md) |
 | Security | [A policy went by the replica's information schema](a-policy-went-by-the-replicas-information-schema.md) |
 | Security | [A policy's operator gave a revoked right back at a cut-off](a-policys-operator-gave-a-right-back-at-a-cutoff.md) |

@@ -1,6 +1,6 @@
 # A policy can reach the replica's catalogs unnoticed
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** An independent test of the fixes to roles and policies.
 
@@ -8,6 +8,11 @@ Open. Security.
 
 **Cause.** Readers of the catalogs are found by their text, and by a list of names. That misses dynamic SQL, and catalogs that are not listed, such as `pg_roles`.
 
-**Fix to try.** Carry no policy that reaches `EXECUTE` or any relation of `pg_catalog`. It has not been tried, and would deny the readers of many harmless policies.
+**Fix.** A routine counts as a reader of the catalogs if it has an `EXECUTE` whose command is not one plain literal, or calls `query_to_xml()` or its like.
+So does one that reads any relation named `pg_...` but the lists of time zones, or calls a function that describes objects, such as `pg_get_viewdef()`. No policy that reaches one is carried.
 
-**Test.** `policy_puts_a_catalogs_name_together` in `it/known-issues/rights.py`.
+**Rejected.** Looking at the session's locks after the policy has run. That would be exact for dynamic SQL, but costs a scan of the lock table for each row, and a client's own queries of the catalogs leave the same locks.
+
+**Cost.** A policy whose function puts harmless SQL together denies its readers too (42501), and `tidemark.not_carried` names the function. So does one that reads `pg_roles`.
+
+**Test.** `ReplacedObjectsTest.aPolicyIsCarriedOnlyIfItsDynamicSqlCanBeRead` and `aPolicyIsNotCarriedHoweverItsFunctionNamesTheCatalogs`.

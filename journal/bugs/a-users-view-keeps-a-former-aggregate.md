@@ -1,6 +1,6 @@
 # A user's view goes on calling an aggregate that the source has dropped
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** Reading the fix for [users' views on replaced routines](../reconciled-rights.md).
 
@@ -10,7 +10,12 @@ By reading, so it is for a function that a check or default on the replica calls
 **Cause.** A former routine gets a body that calls its successor, or raises an error. An aggregate has no body. A function in a check or default keeps its own, or a dump of that table would not restore.
 
 **What was tried.** Their grants are revoked, which stops neither their owner nor a superuser.
+The refusing functions first had the aggregate's result for their state, and `anyelement` for `"any"`. A hypothetical-set aggregate takes neither, and that error held up the site.
 
-**How to avoid it.** Create such views again when the source has changed what they call.
+**Fix.** A former aggregate gets its successor's definition if that fits, and otherwise functions that raise 42883. For an argument of type `"any"`, which PL/pgSQL cannot take, they raise 0A000.
+If a view or routine calls a function that a check or default needs, its body moves to another function. That is called only with `check_function_bodies = off`, as in a restore (`former-routines.sql`).
+The operator's own function in an index on Tidemark's storage, or behind an event trigger, keeps its body: Tidemark's statements need it.
 
-**Test.** `users_view_keeps_a_former_aggregate` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** Such a check then fails for superusers too, until it is made again.
+
+**Test.** `ReplacedObjectsTest.aViewGetsNoAnswerFrom...` and `aViewFollowsAnAggregateThatWasMadeAgain`. `RestoredObjectsTest` restores both kinds.

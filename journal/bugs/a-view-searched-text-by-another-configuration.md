@@ -8,7 +8,7 @@ Fixed. Wrong answer.
 
 **Cause.** Nothing compared the built-in configurations.
 
-**Fix.** One whose mappings have been altered is a prerequisite: nothing that searches text is carried until the replica has the same. A reader's own query, and an altered dictionary, [are not covered](text-search-goes-by-the-replicas-dictionaries.md).
+**Fix.** One whose mappings have been altered is a prerequisite: nothing that searches text is carried until the replica has the same. [Dictionaries](text-search-goes-by-the-replicas-dictionaries.md) were added later.
 
 **Cost.** None.
 

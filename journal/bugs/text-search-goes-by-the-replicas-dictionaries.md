@@ -1,6 +1,6 @@
 # A view searches text by the replica's built-in dictionary
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** An independent check of the limits that the project's notes admit.
 
@@ -8,8 +8,9 @@ Open. Wrong answer.
 
 **Cause.** [A built-in configuration's mappings](a-view-searched-text-by-another-configuration.md) are compared with the source's, but its dictionaries' options are not.
 
-**What was tried.** Nothing. The options could go into that prerequisite's digest.
+**Fix.** A dictionary that the source has altered or created is a prerequisite too. Nothing that searches text is carried while the replica has one of that name with other options.
+[A reader's own search](a-readers-own-search-goes-by-the-replicas-dictionaries.md) is not covered.
 
-**How to avoid it.** Alter the dictionary on the replica too.
+**Cost.** None.
 
-**Test.** `view_searches_text_by_another_dictionary` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ReplacedObjectsTest.aViewThatSearchesTextWaitsForTheSourcesDictionary`.

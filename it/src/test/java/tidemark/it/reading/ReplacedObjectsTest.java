@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -96,6 +97,65 @@ class ReplacedObjectsTest {
     assertThat(bank.as("postgres", "BEGIN READ WRITE; INSERT INTO analyst.checked VALUES (1)"))
         .isEmpty();
     assertThat(bank.as("analyst", "TABLE pay")).isEqualTo("42883");
+  }
+
+  @Test
+  void aViewGetsNoAnswerFromTheBodyThatACheckKeeps() {
+    String function = "CREATE OR REPLACE FUNCTION cap(n int, OUT most int) IMMUTABLE RETURN n * ";
+    bank.migrate(function + 2);
+    build(
+        "CREATE TABLE capped (n int CHECK ((cap(n) = 2) IS TRUE)); CREATE VIEW caps AS SELECT cap(100)");
+
+    bank.migrate(function + 3);
+
+    assertThat(bank.as("postgres", "TABLE analyst.caps")).isEqualTo("42883");
+    String asInARestore = "SET check_function_bodies = off; BEGIN READ WRITE; ";
+    assertThat(bank.as("postgres", asInARestore + "INSERT INTO analyst.capped VALUES (1)"))
+        .isEmpty();
+  }
+
+  @Test
+  void aViewGetsNoAnswerFromAnAggregateThatTheSourceHasDropped() {
+    Map<String, String> calls =
+        Map.of(
+            "(int) (SFUNC = int4pl, STYPE = int)", "(n)",
+            "(*) (SFUNC = int8inc, STYPE = int8, INITCOND = 0)", "(*) OVER ()",
+            "(\"any\") (SFUNC = int8inc_any, STYPE = int8, INITCOND = 0)",
+                "(n) FILTER (WHERE false)",
+            "(anynonarray) (SFUNC = array_agg_transfn, STYPE = internal, FINALFUNC = array_agg_finalfn, FINALFUNC_EXTRA)",
+                "(n)",
+            "(float8 ORDER BY float8) (SFUNC = ordered_set_transition, STYPE = internal, FINALFUNC = percentile_cont_float8_final)",
+                "(0.5) WITHIN GROUP (ORDER BY n)",
+            "(VARIADIC \"any\" ORDER BY VARIADIC \"any\") (SFUNC = ordered_set_transition_multi, STYPE = internal, FINALFUNC = rank_final, FINALFUNC_EXTRA, HYPOTHETICAL)",
+                "(1) WITHIN GROUP (ORDER BY n)");
+    calls.forEach(
+        (aggregate, call) -> {
+          bank.migrate("RESET ROLE; CREATE AGGREGATE total" + aggregate);
+          build("CREATE VIEW totals AS SELECT total%s FROM (VALUES (5)) fees(n)".formatted(call));
+
+          bank.migrate("RESET ROLE; DROP ROUTINE total");
+
+          assertThat(bank.as("postgres", "TABLE analyst.totals"))
+              .as(aggregate)
+              .isEqualTo(aggregate.contains("\"any\"") ? "0A000" : "42883");
+          build("DROP VIEW totals");
+        });
+  }
+
+  @Test
+  void aViewFollowsAnAggregateThatWasMadeAgain() {
+    String aggregate =
+        "CREATE OR REPLACE AGGREGATE tally(int) (SFUNC = int4pl, STYPE = int, INITCOND = %d)";
+    bank.migrate(
+        """
+        CREATE FUNCTION add_up(a int, b int) RETURNS int RETURN a + b; CREATE AGGREGATE tally(int) (SFUNC = add_up, STYPE = int)
+        """);
+    build("CREATE VIEW tallies AS SELECT tally(5)");
+
+    bank.migrate(aggregate.formatted(100) + "; DROP FUNCTION add_up");
+    assertThat(bank.as("postgres", "TABLE analyst.tallies")).isEqualTo("105");
+    bank.migrate(aggregate.formatted(200));
+    assertThat(bank.as("postgres", "TABLE analyst.tallies")).isEqualTo("205");
   }
 
   @Test
@@ -351,13 +411,50 @@ class ReplacedObjectsTest {
               "information_schema.tables",
               "pg_roles r, pg_class c",
               "\"pg_class\"",
-              "pg_indexes")) {
+              "pg_indexes",
+              "pg_roles",
+              "pg_catalog.pg_stat_activity",
+              "query_to_xml('TABLE pg_' || 'class', true, true, '')",
+              "obj_description(1, 'pg_class')")) {
         bank.migrate(define.formatted("EXISTS (SELECT FROM " + from + ")"));
         assertThat(bank.as("analyst", "TABLE listings")).as(from).isEqualTo("42501");
       }
     } finally {
       bank.migrate("DROP TABLE listings; DROP FUNCTION is_listed");
     }
+  }
+
+  @Test
+  void aPolicyIsCarriedOnlyIfItsDynamicSqlCanBeRead() {
+    String define =
+        "CREATE OR REPLACE FUNCTION is_due(OUT due bool) STABLE LANGUAGE plpgsql AS $$BEGIN EXECUTE %s INTO due; END$$";
+    bank.migrate(
+        define.formatted("'SELECT ''a'' IS NOT NULL'")
+            + """
+            ; CREATE TABLE bills AS SELECT 1 AS id; GRANT SELECT ON bills TO analyst;
+            ALTER TABLE bills ENABLE ROW LEVEL SECURITY; CREATE POLICY due ON bills USING (is_due())
+            """);
+    try {
+      assertThat(bank.as("analyst", "TABLE bills")).isEqualTo("1");
+
+      bank.migrate(define.formatted("'SELECT true FROM ' || 'pg' || '_class'"));
+      assertThat(bank.as("analyst", "TABLE bills")).isEqualTo("42501");
+    } finally {
+      bank.migrate("DROP TABLE bills; DROP FUNCTION is_due");
+    }
+  }
+
+  @Test
+  void aViewThatSearchesTextWaitsForTheSourcesDictionary() {
+    String alter = "ALTER TEXT SEARCH DICTIONARY german_stem (StopWords)";
+    bank.migrate("CREATE VIEW words AS SELECT length(to_tsvector('german', 'der Kredit'))");
+
+    bank.migrate("RESET ROLE; " + alter);
+    String meanwhile = bank.as("app", "TABLE words");
+    bank.replica().execute(alter);
+
+    assertThat(meanwhile).isEqualTo("42P01");
+    bank.await("app", "TABLE words", "2");
   }
 
   @Test

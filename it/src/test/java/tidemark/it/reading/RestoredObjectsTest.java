@@ -32,6 +32,14 @@ class RestoredObjectsTest {
               CREATE VIEW exposure AS SELECT twice(amount) FROM grades JOIN limits USING (grade, pair)
               """);
 
+      String functions =
+          "CREATE OR REPLACE FUNCTION cap(n int) RETURNS int RETURN n * %d; CREATE AGGREGATE %s(int) (SFUNC = int4pl, STYPE = int)";
+      bank.migrate(functions.formatted(2, "total"));
+      bank.replica()
+          .execute(
+              "CREATE TABLE capped (n int CHECK ((cap(n) = 2) IS TRUE)); INSERT INTO capped VALUES (1); CREATE VIEW caps AS SELECT total(cap(1))");
+      bank.migrate("DROP AGGREGATE total(int); " + functions.formatted(3, "tally"));
+
       bank.replication().run().kill();
       String dump = folder.resolve("dump").toString();
       String uri = bank.replica().uri();
@@ -53,6 +61,8 @@ class RestoredObjectsTest {
       bank.replication().awaitOpen();
 
       assertThat(bank.as("postgres", "TABLE exposure")).isEqualTo("10");
+      assertThat(bank.as("postgres", "TABLE capped")).isEqualTo("1");
+      assertThat(bank.as("postgres", "TABLE caps")).isEqualTo("42883");
       assertThat(bank.as("ann", "TABLE loans; TABLE grades; SELECT twice(1)")).isEqualTo("1,1,2");
       assertThat(bank.as("ann", "SELECT secret()")).isEqualTo("42501");
       assertThat(bank.as("ann", "SELECT proowner::regrole FROM pg_proc WHERE proname = 'twice'"))

@@ -186,7 +186,11 @@ final class SchemaScript {
   /** What the source had and the export lacks. Call it last. */
   List<String> leftOut() {
     boolean hasAllCastsAndOperators =
-        bindings.stream().noneMatch(each -> each.kind() == Binding.Form.PREREQUISITE);
+        bindings.stream()
+            .noneMatch(
+                each ->
+                    each.kind() == Binding.Form.PREREQUISITE
+                        && !each.options().startsWith("TEXT SEARCH"));
     return Stream.of(tables.omissions().keySet(), unsupported, ordered.leftOut())
         .flatMap(subjects -> subjects.stream())
         .filter(

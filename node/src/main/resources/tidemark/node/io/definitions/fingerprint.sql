@@ -48,7 +48,7 @@ FROM (
   UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_ts_config WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_ts_config_map
-  UNION ALL SELECT xmin FROM pg_ts_dict WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_ts_dict
   UNION ALL SELECT xmin FROM pg_conversion WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_language
   UNION ALL SELECT xmin FROM pg_foreign_server

@@ -62,3 +62,7 @@ FROM pg_ts_config
 WHERE oid < 16384 AND (
   SELECT count(*) <> 19 OR max(xmin::text::int8) > (SELECT xmin::text::int8 FROM pg_type WHERE typname = 'sql_identifier' AND oid < 16384)
   FROM pg_ts_config_map WHERE mapcfg = pg_ts_config.oid)
+UNION ALL
+SELECT 0, oid, 'PREREQUISITE', oid::regdictionary::text, '', md5(concat(dictinitoption)), '', 'TEXT SEARCH DICTIONARY', ''
+FROM pg_ts_dict
+WHERE xmin::text::int8 > (SELECT xmin::text::int8 FROM pg_type WHERE typname = 'sql_identifier' AND oid < 16384)

@@ -33,6 +33,14 @@ record AdaptedSql(String sql, String obstacle) {
           "(?i)\\b(?:(?:has_(?:table|column|any_column|sequence|schema|database|function)_privilege"
               + "|row_security_active)(?=\"?\\s*\\()|(?:pg_auth_members|applicable_roles|enabled_roles)\\b)");
 
+  /** PL/pgSQL's {@code EXECUTE}, with its command if that is one literal. */
+  private static final Pattern EXECUTE =
+      Pattern.compile(
+          "(?i)(?:;|>>|\\b(?:begin|then|else|loop|query|in|for))\\s*+execute\\b"
+              + "(?:\\s*+(?<literal>_++)\\s*+(?=;|(?:into|using|loop)\\b))?");
+
+  private static final Pattern PLAIN_LITERAL = Pattern.compile("(?is)['$](?!.*execute).*");
+
   private static final Pattern BODY = Pattern.compile("\nAS (\\$[a-z]+\\$)");
 
   /** Where a comment, a literal or a quoted name begins. */
@@ -53,6 +61,20 @@ record AdaptedSql(String sql, String obstacle) {
       done = changed.end();
     }
     return new AdaptedSql(sql + printed.substring(done), obstacle(printed, code));
+  }
+
+  /** Whether a routine can run SQL that is not in its text. */
+  static boolean computesSql(String printed) {
+    Matcher execute =
+        EXECUTE.matcher(printed.contains("\n LANGUAGE plpgsql\n") ? code(printed) : "");
+    while (execute.find()) {
+      int start = execute.start("literal");
+      if (start < 0
+          || !PLAIN_LITERAL.matcher(printed.substring(start, execute.end("literal"))).matches()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String obstacle(String printed, String code) {

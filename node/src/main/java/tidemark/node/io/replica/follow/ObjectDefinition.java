@@ -52,15 +52,23 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
       Pattern.compile("^CREATE OR|(::|RETURNING )(\"|\\w+\\.)|_record|XMLTABLE|JSON_TABLE");
   private static final Pattern READS_SETTING =
       Pattern.compile("(?i)\\b(current_setting|show|execute)\\b");
+
+  /** The call of a function that looks at the catalogs, or runs a query in a string. */
+  private static final String LOOK_UP =
+      "(?:to_reg[a-z]+|(?:obj|col|shobj)_description|(?:query|cursor|schema|database)_to_xml\\w*|ts_stat"
+          + "|pg_(?:get_|stat_|relation_|partition_|identify_|describe_|sequence_)\\w+|pg_\\w+_is_visible"
+          + "|pg_(?:table|indexes|total_relation|database)_size)(?=\\s*\\()";
+
   private static final Pattern READS_CATALOGS =
       Pattern.compile(
           "(?i)(?:(?:(?<![\\w.\"])(?:FROM|JOIN|TABLE|ONLY)\\b|,)[\\s(\"]*+(?=pg_)"
-              + "|(?<![\\w.\"])(?=(?:pg_catalog\\.)?to_reg)|\\b(?=information_schema))(?:pg_catalog\"?\\.\"?)?"
-              + "(to_reg[a-z]+(?=\\s*\\()|pg_(?:class|tables|views|namespace|proc|type|attribute"
-              + "|matviews|sequences?|index|indexes|constraint|trigger|policy|policies|inherits|depend|description)\\b"
+              + "|(?<![\\w.\"])(?=(?:pg_catalog\\.)?%1$s)|\\b(?=information_schema))(?:pg_catalog\"?\\.\"?)?"
+                  .formatted(LOOK_UP)
+              + "(%s|pg_(?!lsn\\b|temp\\b|catalog\\b|timezone_)\\w++(?!\"?\\s*[(.])"
+                  .formatted(LOOK_UP)
               + "|information_schema\"?\\.\"?(?!sql_identifier|character_data|cardinal_number|yes_or_no|time_stamp)\\w+)");
   private static final Pattern SEARCHES_TEXT =
-      Pattern.compile("(?i)to_ts(vector|query)|ts_headline|@@");
+      Pattern.compile("(?i)to_ts(vector|query)|ts_(headline|lexize|debug)|@@");
   private static final Pattern FOREIGN_TABLE = Pattern.compile("^foreign table (.*)");
   private static final Pattern EXTENSION =
       Pattern.compile("^CREATE EXTENSION IF NOT EXISTS (\\S+) SCHEMA (\\S+)");
@@ -240,7 +248,9 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
                   case LATE_BINDING -> PARSES_LATE.matcher(text).find();
                   case OWN_TYPES -> OWN_TYPE.matcher(text).find();
                   case TEXT_SEARCH -> SEARCHES_TEXT.matcher(text).find();
-                  case CATALOGS -> READS_CATALOGS.matcher(SqlText.withoutComments(text)).find();
+                  case CATALOGS ->
+                      READS_CATALOGS.matcher(SqlText.withoutComments(text)).find()
+                          || AdaptedSql.computesSql(text);
                   case SETTINGS -> READS_SETTING.matcher(text).find();
                 })
         .toList();

@@ -71,7 +71,7 @@ record WantedObject(
     OWN_TYPES,
     /** It may use a text search configuration. */
     TEXT_SEARCH,
-    /** It looks a name up, or reads a catalog of objects. */
+    /** It looks a name up or reads a catalog, or may do so by SQL that it puts together. */
     CATALOGS,
     /** It reads a setting. */
     SETTINGS

@@ -9,6 +9,7 @@ SELECT
        UNION ALL SELECT xmin FROM pg_extension UNION ALL SELECT xmin FROM pg_db_role_setting
        UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
        UNION ALL SELECT xmin FROM pg_opclass WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_ts_config_map
+       UNION ALL SELECT xmin FROM pg_ts_dict
        UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'pg_catalog'::regnamespace
          AND EXISTS (SELECT FROM tidemark_data.followed WHERE kind = 'PREREQUISITE' AND problem IS NOT NULL)) versions),
     (SELECT count(*) FROM tidemark_data.newly_absent),

@@ -28,11 +28,14 @@ BEGIN
     WHEN 'TEXT SEARCH CONFIGURATION' THEN is_here := f.wanted -> 'hook' ->> 'result' = coalesce((
       SELECT md5(string_agg(concat_ws(' ', maptokentype, mapdict::regdictionary), ',' ORDER BY maptokentype, mapseqno))
       FROM pg_ts_config_map WHERE mapcfg = (SELECT oid FROM pg_ts_config WHERE oid::regconfig::text = name)), '');
+    -- One that is missing answers nothing.
+    WHEN 'TEXT SEARCH DICTIONARY' THEN is_here := NOT EXISTS (
+      SELECT FROM pg_ts_dict WHERE oid::regdictionary::text = name AND md5(concat(dictinitoption)) <> f.wanted -> 'hook' ->> 'result');
     ELSE is_here := EXISTS (SELECT FROM pg_opclass WHERE format('%s.%I', opcnamespace::regnamespace, opcname) = name);
   END CASE;
   PERFORM tidemark_data.note_lack(
     f, CASE WHEN NOT is_here THEN 'Tidemark cannot create it safely; make it the same on the replica' END,
-    ARRAY[CASE word WHEN 'OPERATOR CLASS' THEN 'CODE' WHEN 'TEXT SEARCH CONFIGURATION' THEN 'TEXT_SEARCH' ELSE 'LATE_BINDING' END]);
+    ARRAY[CASE WHEN word = 'OPERATOR CLASS' THEN 'CODE' WHEN word ^@ 'TEXT SEARCH' THEN 'TEXT_SEARCH' ELSE 'LATE_BINDING' END]);
 END $$;
 
 CREATE FUNCTION tidemark_data.require_nothing_lacking(wanted jsonb) RETURNS void LANGUAGE plpgsql AS $$
