@@ -11,6 +11,11 @@ public record TransactionSnapshot(long transaction, long xmax, List<Long> inProg
   /** Sees no transaction. */
   public static final TransactionSnapshot NONE = new TransactionSnapshot(0, 0, List.of());
 
+  /** Whether this sees a transaction that the other does not. */
+  public boolean seesMoreThan(TransactionSnapshot other) {
+    return xmax > other.xmax || other.inProgress.stream().anyMatch(it -> !missesAny(List.of(it)));
+  }
+
   /** Whether the work of any of these committed transactions was invisible. */
   public boolean missesAny(List<Long> others) {
     return others.stream()

@@ -58,6 +58,18 @@ public final class DefinitionReplay {
           "statements", Definitions.Statement.class,
           "bindings", Definitions.Binding.class);
 
+  private static final List<String> RIGHTS_AND_CODE =
+      List.of(
+          "FUNCTION",
+          "OWNER",
+          "CODE",
+          "PROTECTION",
+          "POLICY",
+          "LATE_OWNER",
+          "REVOCATION",
+          "GRANT",
+          "SECURITY_DEFINER");
+
   private record Item(String list, JsonNode fields) {
     int owner() {
       return fields.get("owner").asInt();
@@ -90,6 +102,7 @@ public final class DefinitionReplay {
   private final DefinitionReading reading;
   private final ObjectNode body;
   private final Set<Item> original;
+  private final Set<Integer> originalOwners;
   private final Set<Item> items = new LinkedHashSet<>();
   private final Map<Integer, Set<Item>> byOwner = new HashMap<>();
   private final NavigableMap<Long, List<Past>> byTransaction = new TreeMap<>();
@@ -113,6 +126,7 @@ public final class DefinitionReplay {
     body = DefinitionTree.of(reading.body());
     itemsOf(body).forEach(this::add);
     original = Set.copyOf(items);
+    originalOwners = Set.copyOf(byOwner.keySet());
     changed.addAll(byOwner.keySet());
   }
 
@@ -149,8 +163,9 @@ public final class DefinitionReplay {
     if (unread) {
       noteRename(Sets.difference(owners, printed), printed, news);
     }
-    unprinted.removeAll(printed);
     onlyRenamed.keySet().removeAll(printed);
+    printed.removeAll(inConflict(printed, news, report, concurrent));
+    unprinted.removeAll(printed);
     if (unread) {
       unprinted.addAll(Sets.difference(owners, printed));
       if (report.renames() || report.body().isEmpty()) {
@@ -173,6 +188,41 @@ public final class DefinitionReplay {
     Map<Integer, Edit> edits = new HashMap<>();
     wanted.forEach((owner, after) -> edits.put(owner, replace(owner, after, concurrent)));
     return edits;
+  }
+
+  /**
+   * The objects whose rights or code an old snapshot shows otherwise than the reading does, if it
+   * may have missed a change that cannot be done again. Either may be the newer, so they count as
+   * not printed.
+   */
+  private Set<Integer> inConflict(
+      Set<Integer> printed, List<Item> news, Redefined report, List<Past> concurrent) {
+    TransactionSnapshot snapshot = report.snapshot();
+    if (!report.oldSnapshot() || !reading.snapshot().seesMoreThan(snapshot)) {
+      return Set.of();
+    }
+    // A snapshot that sees no reported transaction may be older than all reports.
+    boolean missesUnknown =
+        mayHaveMissedPruned(snapshot)
+            || byTransaction.keySet().stream()
+                .allMatch(it -> it == snapshot.transaction() || snapshot.missesAny(List.of(it)));
+    Map<Integer, List<Item>> after = news.stream().collect(Collectors.groupingBy(Item::owner));
+    return printed.stream()
+        .filter(
+            owner ->
+                missesUnknown
+                    || concurrent.stream()
+                        .anyMatch(it -> it.owners().contains(owner) && !it.edits().containsKey(owner)))
+        .filter(owner -> after.containsKey(owner) && originalOwners.contains(owner))
+        .filter(owner -> !rightsAndCode(itemsOf(owner)).equals(rightsAndCode(after.get(owner))))
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<String> rightsAndCode(Collection<Item> items) {
+    return items.stream()
+        .filter(item -> RIGHTS_AND_CODE.stream().anyMatch(item::isStatement))
+        .map(item -> item.fields().get("sql").asText())
+        .collect(Collectors.toSet());
   }
 
   /**
