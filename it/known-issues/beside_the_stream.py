@@ -6,27 +6,6 @@ def need(condition, what):
     assert condition, f"the set-up has failed: {what}"
 
 
-def read_as(server, role, sql):
-    with contextlib.closing(session(server)) as connection:
-        return attempt(connection, f"SET SESSION AUTHORIZATION {role}; {sql}")
-
-
-@expected_to_fail("a-wait-confirms-a-write-of-a-restored-source", fails_with="the wait has succeeded")
-@case(Cluster, **SINGLE)
-def wait_confirms_a_write_of_a_restored_source(rig):
-    """The source returns with an old disk while Tidemark is down, and an application waits for its own write as documented."""
-    rig.follow(BANK)
-    image = rig.source.backup()
-    for _ in range(3):
-        rig.source.sql("INSERT INTO bystander DEFAULT VALUES; SELECT pg_switch_wal()")
-    need(rig.reaches(rig.replica, 120), "the replica does not follow")
-    rig.kill()
-    rig.source.restore(image)
-    rig.source.sql("UPDATE accounts SET balance = 7 WHERE id = 1")
-    (lsn,), = rig.source.sql("SELECT pg_current_wal_insert_lsn()")
-    assert attempt(rig.replica, f"CALL tidemark.wait_for_lsn('{lsn}')"), "the wait has succeeded"
-
-
 @expected_to_fail("a-rollback-reads-all-alike-rows-for-each-slice", fails_with="rows were read", race=True)
 @case()
 def rollback_reads_all_alike_rows_for_each_slice(rig):
@@ -64,22 +43,6 @@ def lowest_interval_closes_its_table(rig):
     rig.follow("CREATE TABLE limits (id int PRIMARY KEY, slack interval)")
     rig.source.sql(f"INSERT INTO limits VALUES (1, '{-2**63} us')")
     assert rig.caught_up(45), "the site stands still"
-
-
-@expected_to_fail("ddl-in-a-snapshot-from-before-the-sync-reports-old-grants", fails_with="alice reads", race=True)
-@case()
-def ddl_in_a_snapshot_from_before_the_sync_reports_old_grants(rig):
-    """A transaction's snapshot is older than a REVOKE, which is older than Tidemark's installation."""
-    for server in (rig.source, rig.replica):
-        server.sql("CREATE ROLE alice")
-    rig.source.sql("CREATE TABLE trades (id int PRIMARY KEY); GRANT SELECT ON trades TO alice")
-    old = left_open(rig, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-    rig.follow("REVOKE SELECT ON trades FROM alice")
-    with contextlib.closing(session(rig.replica)) as holder:
-        ask(holder, "BEGIN; LOCK tidemark.definitions IN SHARE MODE")  # Keeps the next reading out.
-        ask(old, "ALTER TABLE trades ADD note text; COMMIT")
-        need(rig.caught_up(120), "the replica does not follow")
-        assert not eventually(lambda: read_as(rig.replica, "alice", "TABLE trades") == [], 10), "alice reads the table"
 
 
 @expected_to_fail("excluded-columns-filled-the-heap", fails_with="the heap is full", race=True)

@@ -1,22 +1,21 @@
-# A wait confirms a write of a restored source that capture has not refused yet
+# A wait confirmed a write of a restored source
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
-**Found by.** An independent test of clients under faults.
+**Found by.** An independent test of clients under faults. An independent test of the operator's tools then broke the first fix in two ways.
 
-**How it showed.** The source returned with an old disk, and Tidemark refused it. An application committed there, and waited for `pg_current_wal_insert_lsn()` as documented. `tidemark.wait_for_lsn` and `wait --lsn` succeeded at once, and the next read had the old balance.
+**How it showed.** The source returned with an old disk. An application committed there, and waited for `pg_current_wal_insert_lsn()` as documented. `tidemark.wait_for_lsn` and `wait --lsn` succeeded at once, and the next read had the old balance.
 
-**Cause.** Both only compare numbers, and the replica had passed that LSN in the lost history.
+**Cause.** Both only compared numbers, and the replica had passed that LSN in the lost history. An LSN does not say which history it is from.
 
-**What is fixed.** The status says when capture refuses the source's WAL as restored, forked or lost (`source.refused`). While a server has such a status, `wait_for_lsn` raises 40001 and `wait --lsn` exits with 1, also once Tidemark has been stopped.
+**What failed.** The first fix let a wait fail while the status said that capture refuses the source. That missed the time before capture had looked, a stopped Tidemark, a source that was restored from a dump, and a refusal that a restart or a lost connection had replaced.
 
-**Cost.** Until the source is mended or resynced, no wait succeeds, even for an LSN of the right history, or after a slot was merely lost. Each wait reads the status row.
+**Fix.** A wait that has reached its LSN notifies the gate, which listens on the session that posts the status. The gate then asks the source whether it is in the run that capture has accepted, and has all the WAL that the server has published (`SourceVouching`).
+Only then does it confirm the waits that had begun before. Transaction ids put the two in order, so no clock counts. A refusal in the status still ends a wait at once, with 40001.
+Having the status carry that word was rejected: every wait would take a second or two.
 
-**What is left.** The seconds until capture has looked at the source and the gate has posted that, and all the time if Tidemark is stopped or cut off before then. A crash of the server forgets the status.
+A revert with memory leaves the source in the same run. Until capture has refused it, only the end of its WAL tells: a wait is confirmed wrongly if the new history overtakes the replica between the write and the wait.
 
-**What was tried.** An LSN does not say which history it is from, and the replica cannot ask the source. So an exact wait needs word from capture that was given after the call began.
-With the status as the carrier, every wait would take a second or two instead of milliseconds. And none would succeed without the source and a gate, which `wait --replica` is documented to do. That was not built.
+**Cost.** Each wait takes a transaction id, three round trips from the gate to the replica and one to the source. None succeeds while Tidemark is stopped, or the gate is cut off from the site or the source, even for an LSN of the right history.
 
-**How to avoid it.** `tidemark wait` without `--lsn` checks the source. Keep applications off a restored source until `resync --all` has ended.
-
-**Test.** `SourceRestoreTest.aSourceThatIsRestoredFromAnImageStopsIt` for what is fixed. For the rest, `wait_confirms_a_write_of_a_restored_source` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `SourceRestoreTest.aSourceThatIsRestoredFromAnImageStopsIt`.

@@ -51,10 +51,14 @@ class SourceRestoreTest {
       replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
       server.stop();
       new Disk(server.dataFolder()).restoreImage();
+      replication.run().pause();
       server.restart();
-      assertStoppedAt(replication, "The source's WAL ends below", "1", "2");
       String passed = replication.source().value("SELECT pg_current_wal_insert_lsn()");
-      String wait = "CALL tidemark.wait_for_lsn('%s')".formatted(passed);
+      String wait = "CALL tidemark.wait_for_lsn('%s', '1 s')".formatted(passed);
+      assertThat(Replication.refusal(replication.replica(), wait)).isIn("57014", "40001");
+      replication.run().resume();
+      assertThat(Replication.refusal(replication.replica(), wait)).isIn("57014", "40001");
+      assertStoppedAt(replication, "The source's WAL ends below", "1", "2");
       Replication.eventually(
           () -> assertThat(Replication.refusal(replication.replica(), wait)).isEqualTo("40001"));
 

@@ -43,6 +43,9 @@ public final class LsnWaiter {
   private static final Set<String> TEMPORARY_ERRORS =
       Set.of("40001", "3F000", "42883", "42P01", "53300");
 
+  private static final String UNCONFIRMED =
+      "The replica has reached the LSN, but Tidemark has yet to confirm that it follows the source.";
+
   private final Site site;
   private final Supplier<Optional<Config>> replicator;
   private final Signal changed = new Signal();
@@ -85,20 +88,35 @@ public final class LsnWaiter {
     }
   }
 
-  /** After {@link #await}: fails if the server that answered knows capture to refuse the source. */
-  public void requireFollowedSource() {
+  /**
+   * After {@link #await}: waits for word that the source is the one that is followed, and so that
+   * the LSN was one of its history.
+   */
+  public void requireFollowedSource(Optional<Duration> limit) {
     Database database = Database.replica(answering.orElseThrow());
-    try (Scope scope = new Scope()) {
-      Session session = database.open(scope, "wait").withNetworkTimeout(Duration.ofMinutes(1));
-      // A replica that has yet to be upgraded lacks the function.
-      if (session.queryBoolean(
-          "SELECT to_regproc('tidemark.require_followed_source') IS NOT NULL")) {
-        session.call("SELECT tidemark.require_followed_source()");
+    long began = System.nanoTime();
+    for (boolean hasSaidSo = false; ; hasSaidSo = true) {
+      try (Scope scope = new Scope()) {
+        Session session = database.open(scope, "wait").withNetworkTimeout(Duration.ofMinutes(1));
+        // A replica that has yet to be upgraded lacks it.
+        if (session.queryBoolean("SELECT to_regproc('tidemark.is_wait_confirmed') IS NOT NULL")) {
+          session.call("CALL tidemark.wait_for_lsn('0/0', '2 s')");
+        }
+        return;
+      } catch (SQLException e) {
+        if (!"57014".equals(e.getSQLState())) {
+          throw unconfirmed(Database.firstLine(e));
+        } else if (limit.filter(time -> System.nanoTime() - began > time.toNanos()).isPresent()) {
+          throw unconfirmed(UNCONFIRMED);
+        } else if (!hasSaidSo) {
+          System.err.println(UNCONFIRMED);
+        }
       }
-    } catch (SQLException e) {
-      throw new ProblemException(
-          "the wait cannot be confirmed", Database.firstLine(e), "See \"tidemark status\".");
     }
+  }
+
+  private static ProblemException unconfirmed(String reason) {
+    return new ProblemException("the wait cannot be confirmed", reason, "See \"tidemark status\".");
   }
 
   /** Describes how far the site is, and what it is waiting for. */

@@ -3,6 +3,9 @@ package tidemark.node.status;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
+import tidemark.core.capture.EarlyClosures;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.config.DatabaseUri;
@@ -59,6 +62,14 @@ public final class StatusTable {
       boolean reporting,
       Optional<ClosedTables> closed) {}
 
+  /**
+   * The calls of {@code wait_for_lsn} that have asked for word of the source.
+   *
+   * @param below they have asked in transactions below this
+   * @param published the server's LSN, which is no lower than theirs
+   */
+  public record Waits(String below, Lsn published) {}
+
   private final Session session;
   private final boolean head;
   private boolean installed;
@@ -66,7 +77,7 @@ public final class StatusTable {
   public StatusTable(Scope scope, Site site, DatabaseUri server) throws SQLException {
     head = !site.heads().isEmpty();
     session = Database.replica(server).open(scope, "report").withNetworkTimeout(NETWORK_TIMEOUT);
-    session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'");
+    session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'; LISTEN tidemark_wait");
   }
 
   /**
@@ -93,6 +104,32 @@ public final class StatusTable {
       throws SQLException {
     return session.queryBoolean(
         POST.formatted(owner()), document, channels.orElse(""), unanswered, queues, lastPost);
+  }
+
+  /** Empty if none has asked by the deadline. */
+  public Optional<Waits> awaitWaits(long deadlineNanos) throws SQLException, InterruptedException {
+    int millis = (int) Math.max(1, Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis());
+    PGNotification[] asked =
+        session.connection().unwrap(PGConnection.class).getNotifications(millis);
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    } else if (asked == null || asked.length == 0 || !installed) {
+      return Optional.empty();
+    }
+    return session.first(
+        "SELECT pg_snapshot_xmax(pg_current_snapshot())::text, lsn FROM tidemark.consistent",
+        row -> new Waits(row.getString(1), EarlyClosures.resumable(new Lsn(row.getLong(2)))));
+  }
+
+  /** Counts only where this session has been able to post. */
+  public void confirm(Waits waits) throws SQLException {
+    session.call(
+        """
+        INSERT INTO tidemark_data.confirmed_waits SELECT true, ?::xid8 FROM tidemark_data.posted_status
+        WHERE pid = pg_backend_pid() AND posted_at > clock_timestamp() - interval '5 s'
+        ON CONFLICT (one) DO UPDATE SET below = excluded.below
+        """,
+        waits.below());
   }
 
   /** A replica that an earlier version has set up lacks the views. */

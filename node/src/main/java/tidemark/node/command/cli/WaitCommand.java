@@ -108,8 +108,6 @@ final class WaitCommand implements Callable<Integer> {
     if (before.isPresent()) {
       // The replica may have passed the target long ago, in WAL that a restored source has lost.
       before.get().confirm(config.orElseThrow(), source(config.get()), reached);
-    } else {
-      waiter.requireFollowedSource();
     }
     Wholeness known = waiter.closedSince(reached);
     while (whole && !(known instanceof Wholeness.Whole)) {
@@ -123,6 +121,9 @@ final class WaitCommand implements Callable<Integer> {
       }
       Thread.sleep(CLOSED_POLL_MILLIS);
       known = waiter.closedSince(reached);
+    }
+    if (before.isEmpty()) {
+      waiter.requireFollowedSource(timeout.map(time -> time.minusNanos(System.nanoTime() - began)));
     }
     Optional<ClosedTables> closed =
         known instanceof Wholeness.Closed some ? Optional.of(some.tables()) : Optional.empty();

@@ -62,6 +62,14 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
   }
 
   @Override
+  public Optional<Lsn> endIfOn(Source.Incarnation run) throws SQLException {
+    return session.first(
+        "SELECT pg_current_wal_flush_lsn()::text WHERE (" + PostgresWal.STARTED + ") = ?",
+        row -> Lsn.parse(row.getString(1)),
+        run.started());
+  }
+
+  @Override
   public Optional<DatabaseSettings> settings() throws SQLException {
     DatabaseSettings settings = DatabaseSettings.ofSource(session);
     List<String> stored = DatabaseSettings.stored(session);

@@ -40,6 +40,11 @@ public interface WalPositionProbe {
     return true;
   }
 
+  /** Where the WAL ends, if the source is in that run. */
+  default Optional<Lsn> endIfOn(Source.Incarnation run) throws SQLException {
+    return Optional.of(Lsn.MAX);
+  }
+
   /** The source's settings; empty if they have changed so that only a new probe can tell them. */
   default Optional<DatabaseSettings> settings() throws SQLException {
     return Optional.of(DatabaseSettings.UNKNOWN);

@@ -120,7 +120,7 @@ public final class GateRole {
     leading = Optional.of(new Leading(leadership, poller));
     try {
       poller.start(scope, zooKeeper);
-      StatusPoster.startAll(scope, config, this::news);
+      StatusPoster.startAll(scope, config, this::news, poller.vouching());
       boolean followsASync = Setup.read(zooKeeper).isEmpty();
       Setup setup = Setup.await(zooKeeper).inForceFor(scope, zooKeeper);
       new Demoter(config, self, zooKeeper)

@@ -1,6 +1,7 @@
 package tidemark.node.role.gate.diagnosis;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Optional;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
@@ -10,9 +11,12 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusTable;
 
-/** Posts the status to one server of a site, for the SQL views there. */
+/**
+ * Posts the status to one server of a site, for the SQL views there. In between it answers the
+ * readers who wait for word that the source is still the one that is followed.
+ */
 public final class StatusPoster {
-  private static final long POST_MILLIS = 1000;
+  private static final long POST_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The channels are posted as often as this allows: each time for 40, rarely for 1,000. */
   private static final int CHANNEL_BYTES_A_POST = 16 << 10;
@@ -32,20 +36,22 @@ public final class StatusPoster {
   }
 
   private final StatusSupplier supplier;
+  private final SourceVouching source;
   private final int number;
   private int postsUntilChannels;
   private Optional<Integer> awaitedChannel = Optional.empty();
 
-  private StatusPoster(StatusSupplier supplier, int number) {
+  private StatusPoster(StatusSupplier supplier, SourceVouching source, int number) {
+    this.source = source;
     this.supplier = supplier;
     this.number = number;
   }
 
-  public static void startAll(Scope term, Config config, StatusSupplier supplier) {
+  public static void startAll(Scope term, Config config, StatusSupplier supplier, SourceVouching source) {
     for (int number = 0; number < config.sites().size(); number++) {
       Site site = config.sites().get(number);
       for (DatabaseUri server : site.readerEndpoints()) {
-        StatusPoster poster = new StatusPoster(supplier, number);
+        StatusPoster poster = new StatusPoster(supplier, source, number);
         term.spawnQuietlyWithRetry(
             "posting the status",
             scope -> poster.keepPosting(new StatusTable(scope, site, server)));
@@ -54,8 +60,19 @@ public final class StatusPoster {
   }
 
   private void keepPosting(StatusTable board) throws SQLException, InterruptedException {
-    for (postsUntilChannels = 0; ; Thread.sleep(POST_MILLIS)) {
+    for (postsUntilChannels = 0; ; ) {
       post(board);
+      answerWaitsUntil(board, System.nanoTime() + POST_NANOS);
+    }
+  }
+
+  private void answerWaitsUntil(StatusTable board, long deadlineNanos)
+      throws SQLException, InterruptedException {
+    while (deadlineNanos - System.nanoTime() > 0) {
+      Optional<StatusTable.Waits> waits = board.awaitWaits(deadlineNanos);
+      if (waits.isPresent() && source.vouchesFor(waits.get().published(), deadlineNanos)) {
+        board.confirm(waits.get());
+      }
     }
   }
 

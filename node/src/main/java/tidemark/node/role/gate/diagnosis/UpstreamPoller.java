@@ -50,7 +50,7 @@ import tidemark.node.status.Status;
 public final class UpstreamPoller {
   private static final Logger LOG = LoggerFactory.getLogger(UpstreamPoller.class);
   private static final long NOTES_MILLIS = 500;
-  private static final long SOURCE_POLL_MILLIS = 1000;
+  private static final long SOURCE_POLL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long NODE_POLL_MILLIS = 1000;
   private static final long READINESS_POLL_MILLIS = 20_000;
   private static final long STALE_NANOS = Duration.ofSeconds(4).toNanos();
@@ -70,6 +70,7 @@ public final class UpstreamPoller {
   private final NodeConfig self;
   private final long begunNanos = System.nanoTime();
   private volatile String replicator = "";
+  private final SourceVouching vouching = new SourceVouching();
   private final NotCarried notCarried = new NotCarried();
   private final LostCutoffs lostCutoffs = new LostCutoffs();
   private volatile CaptureWarnings.Messages notes = CaptureWarnings.Messages.BLANK;
@@ -186,12 +187,20 @@ public final class UpstreamPoller {
         if (readings == READINGS_OF_A_SESSION || !ours.equals(replicator)) {
           return;
         }
-        Thread.sleep(SOURCE_POLL_MILLIS);
+        vouching.serve(() -> endIfAccepted(positionProbe), System.nanoTime() + SOURCE_POLL_NANOS);
       }
     } catch (IOException | SQLException e) {
       refusal = Optional.of(e);
       throw e;
     }
+  }
+
+  public SourceVouching vouching() {
+    return vouching;
+  }
+
+  private Optional<Lsn> endIfAccepted(WalPositionProbe source) throws SQLException {
+    return source.endIfOn(accepted.orElse(Source.Incarnation.UNKNOWN));
   }
 
   private boolean isRefused(WalPositionProbe source) throws SQLException {

@@ -5,6 +5,10 @@ CREATE UNLOGGED TABLE tidemark_data.posted_status (
   channels_at timestamptz NOT NULL, channels text NOT NULL, unanswered bool NOT NULL
 ) WITH (vacuum_truncate = off);
 
+-- One row: the gate has found the source to be the one that is followed, after the transactions below this had begun.
+CREATE UNLOGGED TABLE tidemark_data.confirmed_waits (one bool PRIMARY KEY DEFAULT true, below xid8 NOT NULL)
+  WITH (vacuum_truncate = off);
+
 -- The posted status counts only while it is fresh by this server's clock, and the session that posted it is still
 -- there.
 CREATE VIEW tidemark_data.fresh_status AS
