@@ -208,7 +208,8 @@ def replica_from_before_a_fresh_start_needs_an_operator(rig):
 @expected_to_fail("a-revert-can-splice-the-replication-stream", fails_with="the replica has the lost row")
 @case(Cluster, **SINGLE)
 def revert_splices_the_replication_stream(rig):
-    """A proxy delivers the bytes of a lost commit in place of an equally long one, as TCP does if the lost one was in flight at the revert."""
+    """A proxy delivers the bytes of a lost commit in place of an equally long one, as TCP does if the lost one was in flight at the revert.
+    The source has no slot to spare for a second decoding."""
     def pump(origin, target, is_answer):
         with contextlib.suppress(OSError), origin, target:
             while data := origin.recv(1 << 16):
@@ -228,6 +229,8 @@ def revert_splices_the_replication_stream(rig):
     assert address in rig.config.read_text(), "the set-up has failed"
     proxied = rig.config.read_text().replace(address, f"@127.0.0.1:{listener.getsockname()[1]}/")
     rig.config.write_text(f'decoding = "logical"\n{proxied}')
+    rig.source.sql("""SELECT pg_create_physical_replication_slot('taken_' || i)
+                      FROM generate_series(3, current_setting('max_replication_slots')::int) i""")
     rig.follow("CREATE TABLE words (word text PRIMARY KEY)")
     rig.source.sql("INSERT INTO words VALUES ('row-that-is-kept')")
     replicate(rig, 1, rig.replica)

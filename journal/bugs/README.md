@@ -14,8 +14,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promoted table ignores `tidemark.as_of`](a-promoted-table-ignores-as-of.md) |
 | Wrong answer | [A reader's own search goes by the replica's built-in dictionary](a-readers-own-search-goes-by-the-replicas-dictionaries.md) |
-| Wrong answer | [A revert can splice two histories into a logical replication stream](a-revert-can-splice-the-replication-stream.md) |
-| Wrong answer | [A wait confirms a write of a restored source that capture has not refused yet](a-wait-confirms-a-write-of-a-restored-source.md) |
+| Wrong answer | [A revert can splice two histories into a logical stream that is not decoded twice](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [An old snapshot runs an aggregate that has been replaced since](an-old-snapshot-runs-a-replaced-aggregate.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
@@ -23,7 +22,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
-| Security | [DDL in a snapshot from before the sync reports the grants of that time](ddl-in-a-snapshot-from-before-the-sync-reports-old-grants.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Security | [`promote` beside stopped nodes replicates a table that their file excludes](promotion-beside-stopped-nodes-takes-an-excluded-table.md) |
 | Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
@@ -301,6 +299,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A restored source whose clock was early could commit below the consistent LSN](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) |
 | Wrong answer | [A resume was noted only on a server that stood in for the source](resume-was-noted-only-on-a-stand-in.md) |
 | Wrong answer | [A revert could splice two histories into the physical decoder's stream](a-revert-spliced-the-physical-stream.md) |
+| Wrong answer | [A revert spliced two histories into a walsender's stream, under default settings](a-revert-spliced-the-logical-stream.md) |
 | Wrong answer | [A rewrite in an old snapshot left the old values for good](a-rewrite-in-an-old-snapshot-left-the-old-values.md) |
 | Wrong answer | [A rollback undid a pin in silence](a-rollback-undid-a-pin.md) |
 | Wrong answer | [A schema that the source had dropped was in the promoted database](a-dropped-schema-stays-on-the-replica.md) |
@@ -343,6 +342,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A view that was kept across a change of type dropped trailing spaces](kept-view-dropped-trailing-spaces.md) |
 | Wrong answer | [A virtual column outlived an upgrade of the replica's libraries](a-virtual-column-outlived-an-upgrade-of-the-replica.md) |
 | Wrong answer | [A virtual column took the collation of its expression](a-virtual-column-took-the-collation-of-its-expression.md) |
+| Wrong answer | [A wait confirmed a write of a restored source](a-wait-confirms-a-write-of-a-restored-source.md) |
 | Wrong answer | [A waiting site published an LSN at which its copies disagreed](waiting-site-published-where-its-copies-disagreed.md) |
 | Wrong answer | [A waiting site went back with queues from before their successors](waiting-site-went-back-with-queues-from-before-their-successors.md) |
 | Wrong answer | [After a lost source, a new child cost its parent NOT NULL or the identity, and had stale generated columns](a-new-child-cost-a-promoted-parent-its-constraints.md) |
@@ -544,6 +544,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [Any role could stop a site with a temporary view](any-role-could-stop-a-site-with-a-temporary-view.md) |
 | Security | [Any user of the machine could read the queues of `run`](any-local-user-read-the-queues-of-run.md) |
 | Security | [Any user of the machine could read the queues of a cluster without TLS](cluster-without-tls-trusts-local-users.md) |
+| Security | [DDL in a snapshot from before the sync reported the grants of that time](ddl-in-a-snapshot-from-before-the-sync-reports-old-grants.md) |
 | Security | [Default privileges let a role become a superuser while a promotion stopped the source](default-privileges-opened-the-schema-of-a-stop.md) |
 | Security | [Default privileges on the replica opened Tidemark's own tables](default-privileges-opened-tidemarks-own-tables.md) |
 | Security | [Default privileges reached Tidemark's schema on the source](default-privileges-reached-tidemarks-schema-on-the-source.md) |

@@ -154,7 +154,8 @@ class MonitoringTest {
       try (Replication replication =
           Replication.between(source, Servers.newDatabase(), Replication::logical)) {
         URI page = awaitAllWell(replication);
-        String walsender = source.value("SELECT active_pid FROM pg_replication_slots");
+        String walsender =
+            source.value("SELECT active_pid FROM pg_replication_slots WHERE NOT temporary");
         signal("-STOP", walsender);
         try {
           source.execute("UPDATE holds SET v = 1");

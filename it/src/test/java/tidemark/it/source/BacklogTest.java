@@ -63,7 +63,7 @@ class BacklogTest {
 
       replication.assertSameAfter(WRITES);
       assertThat(replication.run().log()).contains("in 3 sessions").doesNotContain("takes over");
-      eventually(() -> assertThat(source.rows("TABLE pg_replication_slots")).hasSize(1));
+      eventually(() -> assertThat(source.rows("SELECT" + Sources.OURS)).hasSize(1));
     }
   }
 
@@ -102,7 +102,7 @@ class BacklogTest {
       // The slot passes a quiet source's last commit only once capture has noted where it stands.
       source.execute("UPDATE n SET v = v + 1");
       String released =
-          "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '%s'"
+          "SELECT 1 FROM pg_replication_slots WHERE NOT temporary AND confirmed_flush_lsn >= '%s'"
               .formatted(source.rows("SELECT pg_current_wal_flush_lsn()").get(0));
       eventually(() -> assertThat(source.rows(released)).hasSize(1));
       replication.run().kill();

@@ -103,7 +103,7 @@ class SilentRollbackTest {
     Database source = replication.source();
     source.execute("INSERT INTO other DEFAULT VALUES");
     String released =
-        "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots"
+        "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE NOT temporary"
             .formatted(replication.sourceLsn());
     eventually(() -> assertThat(source.value(released)).startsWith("t"));
     replication.catchUp();

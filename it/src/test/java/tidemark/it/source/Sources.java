@@ -14,7 +14,8 @@ import tidemark.lab.rig.Postgres;
 final class Sources {
   static final String NAME = "source";
   static final String TABLE = "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)";
-  static final String OURS = " FROM pg_replication_slots WHERE slot_name ~ '^tidemark'";
+  static final String OURS =
+      " FROM pg_replication_slots WHERE slot_name ~ '^tidemark' AND slot_name !~ '_second_'";
 
   private Sources() {}
 

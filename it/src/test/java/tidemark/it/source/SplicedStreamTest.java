@@ -1,6 +1,7 @@
 package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.source.Sources.createSource;
 
 import java.io.IOException;
@@ -28,6 +29,58 @@ class SplicedStreamTest {
 
   @SideBySide
   @Test
+  void rowsThatTheSourceDecodesOtherwiseAreReadAgain() throws IOException, SQLException {
+    try (Postgres server =
+            Postgres.start(Postgres.Version.DEFAULT, Map.of("max_replication_slots", "4"));
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      Database source =
+          createSource(server, "CREATE TABLE words (k serial PRIMARY KEY, word text)");
+      try (Replication replication =
+          Replication.between(
+              new Database(proxy.port(), Sources.NAME),
+              Servers.newDatabase(),
+              Replication::logical)) {
+        String streamed =
+            "INSERT INTO words (word) SELECT repeat('x', 1000) FROM generate_series(1, 5000);";
+        replication.assertSame();
+        replication.assertSameAfter(
+            "BEGIN; %1$s SAVEPOINT s; %1$s ROLLBACK TO s; TRUNCATE words; %1$s COMMIT"
+                .formatted(streamed));
+        assertThat(replication.run().log()).doesNotContain("has changed on the source");
+
+        endSpliceWithStream(proxy);
+        for (String following : new String[] {"", streamed}) {
+          proxy.replaceInAnswers("kept!", "lost!");
+          source.execute("INSERT INTO words (word) VALUES ('kept!'); " + following);
+          replication.assertSame();
+        }
+        assertThat(replication.run().log()).contains("has changed on the source");
+
+        // Without a slot to spare it says so, and goes on.
+        source.execute(
+            "SELECT pg_create_physical_replication_slot('taken_' || i) FROM generate_series(1, 2) i",
+            "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE temporary");
+        eventually(
+            () -> {
+              source.execute("INSERT INTO words DEFAULT VALUES");
+              replication.assertSame();
+              assertThat(replication.run().log()).contains("fewer than two free");
+            });
+      }
+    }
+  }
+
+  private static void endSpliceWithStream(RewritingProxy proxy) {
+    proxy.observe(
+        (client, request) -> {
+          if (request.contains("START_REPLICATION")) {
+            proxy.replaceInAnswers("kept!", "kept!");
+          }
+        });
+  }
+
+  @SideBySide
+  @Test
   void aWalsendersCommitThatTheSourceDatesOtherwiseIsReadAgain() throws IOException, SQLException {
     try (Postgres server =
             Postgres.start(Postgres.Version.DEFAULT, Map.of("track_commit_timestamp", "on"));
@@ -49,12 +102,7 @@ class SplicedStreamTest {
                 + " END $$");
         assertThat(replication.run().log()).doesNotContain("has changed on the source");
 
-        proxy.observe(
-            (client, request) -> {
-              if (request.contains("START_REPLICATION")) {
-                proxy.replaceInAnswers("kept!", "kept!");
-              }
-            });
+        endSpliceWithStream(proxy);
         // Only in a Begin does a zero follow the time. That splice ends before the Commit.
         for (String following : new String[] {"", "\0"}) {
           int logged = replication.run().log().length();

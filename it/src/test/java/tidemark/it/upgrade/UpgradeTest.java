@@ -168,7 +168,7 @@ class UpgradeTest {
       if (!isFirst) {
         finish(replication.cluster().command("cutoff", "create", "eve"), 0);
       }
-      String slot = source.value("SELECT slot_name FROM pg_replication_slots");
+      String slot = source.value("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary");
       List<String> kept = whatMustStay(source, servers);
 
       try (OpenTransaction closing = OpenTransaction.on(source, "SELECT");
@@ -308,7 +308,9 @@ class UpgradeTest {
    * The slot and the triggers, the storage with a row that nothing changes, the views and a grant.
    */
   private static List<String> whatMustStay(Database source, List<Database> servers) {
-    List<String> facts = new ArrayList<>(source.rows("SELECT slot_name FROM pg_replication_slots"));
+    List<String> facts =
+        new ArrayList<>(
+            source.rows("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"));
     facts.addAll(source.rows("SELECT evtfoid FROM pg_event_trigger WHERE evtname ~ '_end$'"));
     for (Database server : servers) {
       facts.addAll(
@@ -334,7 +336,9 @@ class UpgradeTest {
       Database source, String slot, List<Database> servers, List<Database> freshServers) {
     String freshSlot =
         source.value(
-            "SELECT slot_name FROM pg_replication_slots WHERE slot_name <> '" + slot + "'");
+            "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary AND slot_name <> '"
+                + slot
+                + "'");
     List<String> differences =
         new ArrayList<>(
             InstalledSchema.ofSource(source, slot)

@@ -77,7 +77,8 @@ public final class StatusTable {
   public StatusTable(Scope scope, Site site, DatabaseUri server) throws SQLException {
     head = !site.heads().isEmpty();
     session = Database.replica(server).open(scope, "report").withNetworkTimeout(NETWORK_TIMEOUT);
-    session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'; LISTEN tidemark_wait");
+    session.execute(
+        "SET synchronous_commit = off; SET lock_timeout = '200ms'; LISTEN tidemark_wait");
   }
 
   /**

@@ -212,7 +212,8 @@ public final class DefinitionReplay {
             owner ->
                 missesUnknown
                     || concurrent.stream()
-                        .anyMatch(it -> it.owners().contains(owner) && !it.edits().containsKey(owner)))
+                        .anyMatch(
+                            it -> it.owners().contains(owner) && !it.edits().containsKey(owner)))
         .filter(owner -> after.containsKey(owner) && originalOwners.contains(owner))
         .filter(owner -> !rightsAndCode(itemsOf(owner)).equals(rightsAndCode(after.get(owner))))
         .collect(Collectors.toSet());

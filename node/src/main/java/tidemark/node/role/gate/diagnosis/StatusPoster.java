@@ -47,7 +47,8 @@ public final class StatusPoster {
     this.number = number;
   }
 
-  public static void startAll(Scope term, Config config, StatusSupplier supplier, SourceVouching source) {
+  public static void startAll(
+      Scope term, Config config, StatusSupplier supplier, SourceVouching source) {
     for (int number = 0; number < config.sites().size(); number++) {
       Site site = config.sites().get(number);
       for (DatabaseUri server : site.readerEndpoints()) {

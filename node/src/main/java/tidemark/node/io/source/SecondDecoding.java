@@ -1,0 +1,270 @@
+package tidemark.node.io.source;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.source.TransactionDigests;
+import tidemark.core.source.TransactionDigests.Digest;
+import tidemark.core.source.WalEvent;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.postgres.CopyDataReader;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.postgres.UnconvertedText;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * A walsender's messages, of which no commit or keepalive goes on before the source has decoded its
+ * WAL again, in SQL on a temporary copy of the slot. A source that is reverted to a snapshot with
+ * its memory can go on in the walsender's connection with another history, and nothing in that
+ * connection shows it.
+ *
+ * <p>WAL that was flushed before it was asked for cannot be spliced: a snapshot that lacks it lacks
+ * the request too. That holds for the second decoding, and for a new walsender's backlog. So a
+ * difference only has to end the stream.
+ */
+final class SecondDecoding implements MessageStream {
+  private static final RateLimitedLog WARNINGS =
+      new RateLimitedLog(LoggerFactory.getLogger(SecondDecoding.class));
+  private static final String DIGESTS = Sql.load(SecondDecoding.class, "second-decoding.sql");
+
+  /** The last slot is left to resyncs, and to the source's other users. */
+  private static final String COPY_SLOT =
+      "SELECT true FROM (SELECT pg_copy_logical_replication_slot(?::name, ?::name, true)"
+          + " WHERE (SELECT count(*) FROM pg_replication_slots) + 1"
+          + " < current_setting('max_replication_slots')::int) copied";
+
+  private static final String POSITION =
+      "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = ?";
+
+  /** Each decoding is a few lines in the source's log. */
+  private static final long PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Before a decoding that no commit waits for. */
+  private static final long LONG_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A frozen capture must not keep the copy, which holds back WAL. */
+  private static final String IDLE_TIMEOUT = "SET idle_session_timeout = '1min'";
+
+  private static final long PING_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Bounds the digests that are kept. */
+  private static final long LONGEST_STRETCH_BYTES = 64 << 20;
+
+  /** The {@link BoundedMessageReader} passes on no larger change. */
+  private static final long LARGEST_CHANGE_BYTES =
+      CopyDataReader.LARGEST_ROW_BYTES - PgOutput.BODY_OFFSET - Integer.BYTES;
+
+  private final Scope scope;
+  private final MessageStream walsender;
+  private final SilentRollbackDetector.Opener opener;
+  private final String slot;
+  private final TransactionDigests digests = new TransactionDigests(LARGEST_CHANGE_BYTES);
+
+  /** Of the commits that the source has decoded again, and the walsender has yet to send. */
+  private final Queue<Digest> expected = new ArrayDeque<>();
+
+  /** The commit records that begin before this are not compared. */
+  private Lsn unchecked;
+
+  /** The commit records that begin before this have been decoded again, or need not be. */
+  private Lsn decoded;
+
+  private Scope connection = new Scope();
+  private Optional<Session> session = Optional.empty();
+  private long decodedNanos = System.nanoTime();
+  private long retryNanos = System.nanoTime();
+  private long usedNanos;
+  private long tookNanos;
+
+  /** The source had flushed its WAL up to {@code backlogEnd} before the walsender was started. */
+  SecondDecoding(
+      Scope scope,
+      MessageStream walsender,
+      SilentRollbackDetector.Opener opener,
+      String slot,
+      Lsn backlogEnd) {
+    this.scope = scope;
+    this.walsender = walsender;
+    this.opener = opener;
+    this.slot = slot;
+    unchecked = backlogEnd;
+    decoded = backlogEnd;
+  }
+
+  @Override
+  public byte[] next() throws IOException, SQLException {
+    byte[] message = walsender.next();
+    if (message.length > 0 && message[0] == 'k') {
+      return confirmKeepalive(message);
+    }
+    Optional<Digest> commit = digests.add(message);
+    if (commit.isPresent()) {
+      confirm(commit.get());
+    }
+    return message;
+  }
+
+  private void confirm(Digest commit) throws IOException, SQLException {
+    while (commit.begin().covers(decoded)) {
+      pauseUntil(decodedNanos + PAUSE_NANOS);
+      decodeAgain(commit.end());
+    }
+    if (!commit.begin().covers(unchecked)) {
+      return;
+    } else if (commit.equals(expected.peek())) {
+      expected.remove();
+    } else if (commit.changes() != 0 || isExpectedUpTo(commit.end())) {
+      throw changed(commit.end()); // One without changes is sent only if it was streamed.
+    }
+  }
+
+  /** One that is not worth a decoding yet goes on with a lower LSN. The source sends more. */
+  private byte[] confirmKeepalive(byte[] message) throws SQLException {
+    Lsn lsn = PgOutput.lsnOf(message);
+    long now = System.nanoTime();
+    if (!decoded.covers(lsn) && now - decodedNanos >= Math.max(LONG_PAUSE_NANOS, tookNanos)) {
+      decodeAgain(lsn);
+    } else if (session.isPresent() && now - usedNanos > PING_NANOS) {
+      pingOrClose();
+    }
+    if (isExpectedUpTo(lsn)) {
+      throw changed(lsn);
+    }
+    return ByteBuffer.wrap(message).putLong(1, lsn.min(decoded).bits()).array();
+  }
+
+  private boolean isExpectedUpTo(Lsn lsn) {
+    return !expected.isEmpty() && lsn.covers(expected.element().end());
+  }
+
+  /** Goes as far as the WAL is flushed. The walsender has sent {@code sent}. */
+  private void decodeAgain(Lsn sent) throws SQLException {
+    long began = System.nanoTime();
+    if (began - retryNanos < 0) {
+      leaveUnchecked(sent);
+      return;
+    } else if (began - usedNanos > PING_NANOS) {
+      pingOrClose();
+    }
+    try {
+      Session asked = session.isPresent() ? session.get() : connect();
+      Lsn flushed = asked.lsn("SELECT pg_current_wal_flush_lsn()::text");
+      if (!flushed.covers(sent)) {
+        throw changed(sent);
+      }
+      Lsn end = flushed.min(new Lsn(decoded.bits() + LONGEST_STRETCH_BYTES));
+      asked
+          .list(
+              DIGESTS,
+              row ->
+                  Digest.of(
+                      ByteBuffer.wrap(HexFormat.of().parseHex(row.getString(1))), row.getLong(2)),
+              LARGEST_CHANGE_BYTES,
+              copyName(asked),
+              end.toString(),
+              String.join(",", SourceObjects.publications(slot)))
+          .forEach(expected::add);
+      decoded = end.max(asked.lsn(POSITION, copyName(asked)));
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e)) {
+        throw e;
+      }
+      WARNINGS.warn(
+          "the source cannot decode its WAL a second time, so a revert of its machine could go unnoticed: "
+              + Database.firstLine(e));
+      close();
+      retryNanos = System.nanoTime() + RETRY_NANOS;
+      leaveUnchecked(sent);
+      return;
+    }
+    decodedNanos = System.nanoTime();
+    usedNanos = decodedNanos;
+    tookNanos = decodedNanos - began;
+  }
+
+  /** A new stream for each commit would be safe too, but no resync outlasts its stream. */
+  private void leaveUnchecked(Lsn sent) {
+    decoded = decoded.max(sent);
+    unchecked = decoded;
+  }
+
+  private Session connect() throws SQLException {
+    connection = scope.own(new Scope());
+    Session opened = opener.open(connection);
+    opened.execute(SqlDecoder.SETTINGS + ";" + IDLE_TIMEOUT);
+    UnconvertedText.request(opened);
+    opened.withNetworkTimeout(Duration.ZERO); // It is silent until all has been decoded.
+    if (!opened.queryBoolean(COPY_SLOT, slot, copyName(opened))) {
+      throw new SQLException("it has fewer than two free replication slots", "53400");
+    }
+    opened.call(SqlDecoder.ADVANCE, decoded.toString(), copyName(opened), decoded.toString());
+    session = Optional.of(opened);
+    return opened;
+  }
+
+  private String copyName(Session owner) {
+    return slot + "_second_" + owner.backendPid();
+  }
+
+  private void pingOrClose() {
+    usedNanos = System.nanoTime();
+    try {
+      if (session.isPresent()) {
+        session.get().ping();
+      }
+    } catch (SQLException e) {
+      close();
+    }
+  }
+
+  private void close() {
+    scope.release(connection);
+    session = Optional.empty();
+  }
+
+  private static SQLException changed(Lsn lsn) {
+    return new SQLException(
+        "the WAL before %s has changed on the source since it was sent, so capture reads it again"
+            .formatted(lsn),
+        "08006");
+  }
+
+  private static void pauseUntil(long nanos) throws InterruptedIOException {
+    try {
+      TimeUnit.NANOSECONDS.sleep(nanos - System.nanoTime());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public boolean admits(WalEvent event) throws SQLException {
+    return walsender.admits(event);
+  }
+
+  @Override
+  public void requestKeepalive() throws IOException, SQLException {
+    walsender.requestKeepalive();
+  }
+
+  @Override
+  public void release(Lsn lsn) throws IOException, SQLException {
+    walsender.release(lsn);
+  }
+}
