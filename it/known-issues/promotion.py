@@ -4,8 +4,6 @@ import re
 
 from runner import *
 
-MANY_VIEWS = "".join(f"CREATE VIEW v{n} AS SELECT 1 AS n;" for n in range(100))  # They make a promotion last.
-
 
 def promote(rig, *options):
     code, said = rig.command("promote", "--yes", *options)
@@ -78,58 +76,3 @@ def promoted_table_ignores_as_of(rig: Rig) -> None:
     with contextlib.closing(session(rig.replica)) as reader:
         answer = attempt(reader, "SET tidemark.as_of = eod; TABLE books")
     assert answer != [(2,)], f"at the cut-off it gave {answer}"
-
-
-@expected_to_fail("promotion-beside-stopped-nodes-takes-an-excluded-table", fails_with="the excluded table has arrived")
-@case()
-def promotion_beside_stopped_nodes_takes_an_excluded_table(rig):
-    """The file lists its node, and gets an `exclude` while that is stopped."""
-    rig.follow()
-    rig.kill()
-    rig.config.write_text('exclude = ["public.pins"]\n' + rig.config.read_text())
-    rig.source.sql("CREATE TABLE pins AS SELECT 1234 AS pin")
-    promote(rig)
-    assert attempt(rig.replica, "TABLE pins") != [(1234,)], "the excluded table has arrived"
-
-
-def answers_during_promotion(rig, query, due):
-    """The beginnings of what the role "clerk" gets."""
-    def read():
-        with contextlib.suppress(psycopg2.Error), contextlib.closing(psycopg2.connect(rig.replica.uri, user="clerk")) as reader:
-            return attempt(reader, query)
-
-    deadline = time.monotonic() + 60
-    while read() != due:
-        if time.monotonic() > deadline:
-            raise TimeoutError(query)
-        time.sleep(0.1)
-    answers = set()
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        promotion = pool.submit(promote, rig)
-        while not promotion.done():
-            answers.add(str(read())[:5])
-        promotion.result()
-    return answers
-
-
-@expected_to_fail("a-promotion-denies-a-column-that-was-passed-on", fails_with="the reader was denied", race=True)
-@case()
-def promotion_denies_a_column_that_was_passed_on(rig):
-    """The reader has another column from the owner."""
-    for server in rig.source, rig.replica:
-        server.sql("CREATE ROLE lead; CREATE ROLE clerk LOGIN")
-    rig.follow(MANY_VIEWS + """CREATE TABLE cards AS SELECT 1 AS id, 2 AS branch;
-        GRANT SELECT (id) ON cards TO clerk; GRANT SELECT ON cards TO lead WITH GRANT OPTION;
-        SET ROLE lead; GRANT SELECT (branch) ON cards TO clerk; RESET ROLE""")
-    assert "42501" not in answers_during_promotion(rig, "SELECT branch FROM cards", [(2,)]), "the reader was denied"
-
-
-@expected_to_fail("a-promotion-runs-a-definers-routine-as-its-caller", fails_with="the caller was denied", race=True)
-@case()
-def promotion_runs_a_definers_routine_as_its_caller(rig):
-    """The caller may not read the routine's table."""
-    for server in rig.source, rig.replica:
-        server.sql("CREATE ROLE keeper; CREATE ROLE clerk LOGIN")
-    rig.follow(MANY_VIEWS + """GRANT CREATE ON SCHEMA public TO keeper; SET ROLE keeper; CREATE TABLE cards AS SELECT 1 AS id;
-        CREATE FUNCTION issued() RETURNS int8 STABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT count(*) FROM public.cards'; RESET ROLE""")
-    assert "42501" not in answers_during_promotion(rig, "SELECT issued()", [(1,)]), "the caller was denied"

@@ -23,7 +23,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
 | Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
-| Security | [`promote` beside stopped nodes replicates a table that their file excludes](promotion-beside-stopped-nodes-takes-an-excluded-table.md) |
 | Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
 | Stop | [A backup of a replica by `pg_dumpall`, or with `--create`, restores nothing](a-dump-with-its-database-restores-nothing.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
@@ -51,8 +50,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
 | Stop | [Capture keeps its role if its link to the bookies loses only large packets](capture-keeps-its-role-on-a-link-that-loses-large-packets.md) |
 | Stop | [Capture waits for bookies that were taken out of the configuration](a-cluster-cannot-lose-most-of-its-bookies-by-configuration.md) |
-| Stop | [During a promotion, a `SECURITY DEFINER` routine runs as its caller](a-promotion-runs-a-definers-routine-as-its-caller.md) |
-| Stop | [During a promotion, a reader with grants from two roles gets 42501](a-promotion-denies-a-column-that-was-passed-on.md) |
 | Stop | [If a chosen copy dies late in the promotion of several shards, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
 | Stop | [Overlapping refills keep a table from its resync](overlapping-refills-keep-a-table-from-its-resync.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
@@ -568,6 +565,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`REVOKE SET OPTION` was not followed](a-revoked-set-option-still-held.md) |
 | Security | [`pg_database_owner` stood for the owner of the replica's database](pg-database-owner-stood-for-the-replicas-owner.md) |
 | Security | [`promote` beside a stopped `run` replicates a table that the file excludes](promotion-beside-a-stopped-run-takes-an-excluded-table.md) |
+| Security | [`promote` beside stopped nodes replicated a table that their file excludes](promotion-beside-stopped-nodes-takes-an-excluded-table.md) |
 | Security | [`resync --all` beside a stopped `run` copied a table that the file excludes](resync-of-all-copied-an-excluded-table.md) |
 | Security | [`sslmode=verify-full` accepted a revoked certificate](verify-full-accepted-a-revoked-certificate.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
@@ -723,6 +721,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Commands used the password of the last `run`, though the file had a new one](commands-used-the-password-of-the-last-run.md) |
 | Stop | [DDL beside a long exclusive lock held back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
+| Stop | [During a promotion, a `SECURITY DEFINER` routine ran as its caller](a-promotion-runs-a-definers-routine-as-its-caller.md) |
+| Stop | [During a promotion, a reader with grants from two roles got 42501](a-promotion-denies-a-column-that-was-passed-on.md) |
 | Stop | [Emptying all materialized views stopped replication](emptying-all-materialized-views-stopped-replication.md) |
 | Stop | [Frames above the gate kept the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
 | Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
@@ -805,6 +805,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Harm to the source | [The gate's empty commit waited for the source's synchronous standby](gates-empty-commit-waited-for-a-standby.md) |
 | Harm to the source | [The notes on the source made an ordinary role's `pg_dump` fail](notes-made-an-owners-dump-fail.md) |
 | Harm to the source | [The old slot kept all WAL after the node and the replica had returned empty](slot-was-orphaned-when-node-and-replica-returned-empty.md) |
+| Harm to the source | [The source stayed closed while a promotion hung on a site that was cut off](a-frozen-site-kept-the-source-closed.md) |
 | Harm to the source | [The statements that undo a promotion's stop could leave the source refusing all writes](undoing-a-stop-left-its-triggers-in-force.md) |
 | Harm to the source | [Tidemark undid the user's own replica identity](tidemark-undid-the-users-replica-identity.md) |
 | Harm to the source | [Tidemark's own commits waited for a synchronous standby](tidemarks-own-commits-waited-for-a-standby.md) |

@@ -1,6 +1,6 @@
-# During a promotion, a reader with grants from two roles gets 42501
+# During a promotion, a reader with grants from two roles got 42501
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** An independent test of the fixes to promotion.
 
@@ -8,8 +8,8 @@ Open. Stop.
 
 **Cause.** The owner [lends a passed-on grant](a-promotion-denies-readers-a-limited-table.md) only to a role that has no other from it on that table, since ending the loan would revoke both (`EarlyReaders.spareLastingGrants`).
 
-**What was tried.** Nothing has been built. A fix to try is to repeat the owner's grants in the step that ends the loan.
+**Fix.** Such a role is lent the columns that it lacks one by one, and each is revoked by itself.
 
-**How to avoid it.** Read again once the promoted database takes writes.
+**What was rejected.** Revoking the table and repeating the owner's grants: `CASCADE` would take what the role has passed on meanwhile.
 
-**Test.** `promotion_denies_a_column_that_was_passed_on` in `it/known-issues`.
+**Test.** `ReadersMeanwhileTest`

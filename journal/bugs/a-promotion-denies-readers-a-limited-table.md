@@ -11,7 +11,7 @@ Fixed. Wrong answer.
 **Fix.** A withdrawn filter counts as pending, which gives 40001. The step that converts a table grants it to all its readers, by columns where the source does (`EarlyReaders`). With row security it also adds two policies that raise 40001,
 which a later step drops. If one of the source's policies has failed, that step revokes the early grants. A grant that was passed on is lent by the owner until its grantor has made it.
 
-**Limits.** If the definitions may lack a revocation, nothing is granted early. Nor is a grant lent to [a role that has another on that table from the owner](a-promotion-denies-a-column-that-was-passed-on.md), since ending the loan would revoke both.
+**Limits.** If the definitions may lack a revocation, nothing is granted early. [A role that has another grant on that table from the owner](a-promotion-denies-a-column-that-was-passed-on.md) was left out at first.
 
 **Cost.** One more step before writes open for each table with row security, and for each loan.
 

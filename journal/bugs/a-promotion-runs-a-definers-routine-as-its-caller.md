@@ -1,6 +1,6 @@
-# During a promotion, a `SECURITY DEFINER` routine runs as its caller
+# During a promotion, a `SECURITY DEFINER` routine ran as its caller
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** An independent test of the fixes to switchover.
 
@@ -8,8 +8,12 @@ Open. Stop.
 
 **Cause.** A routine is made without `SECURITY DEFINER`, and gets that only after its owner and its revocations, so that nobody gains rights by it. It can be called in between.
 
-**What was tried.** Nothing has been built. A fix to try is to have the routine raise 40001 for other sessions until its last step.
+**Fix.** The transaction that makes the routine swaps its body in `pg_proc` for one that raises 40001, and a step after the grants swaps it back (`DefinerRoutines`). No text is edited, and what uses the routine binds to its OID as before.
 
-**How to avoid it.** Call such routines once the promoted database takes writes.
+**What was rejected.** `SECURITY DEFINER` from the start would lend the owner's rights before the schemas have their revocations. A second `CREATE OR REPLACE` needs privileges that are revoked by then. No `SET` clause raises 40001.
 
-**Test.** `promotion_runs_a_definers_routine_as_its_caller` in `it/known-issues`.
+**Limits.** A routine that an index, constraint, partition key or generated column may call keeps its body, since the conversion needs that. So do all if one of those runs a query in a string, under `plain-role`, and while the grants wait for `--accept-old-grants`.
+
+**Cost.** Two more steps before writes open, if the source has such a routine.
+
+**Test.** `ReadersMeanwhileTest`. Without the fix, `current_user` in such a routine was the caller, too.

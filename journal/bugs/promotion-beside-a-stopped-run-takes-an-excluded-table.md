@@ -10,7 +10,7 @@ Fixed. Security.
 
 **Fix.** A planned promotion and its dry run refuse such a file, [as `resync --all` does](resync-of-all-copied-an-excluded-table.md). One that has begun goes on, and so does `--source-lost`: a lost source sends no table.
 
-**Limits.** Nothing is compared if the file itself lists the nodes. [That is open](promotion-beside-stopped-nodes-takes-an-excluded-table.md).
+**Limits.** A file that itself lists the nodes [has another check](promotion-beside-stopped-nodes-takes-an-excluded-table.md).
 
 **Cost.** `run` has to be started with the file once.
 

@@ -1,6 +1,6 @@
-# `promote` beside stopped nodes replicates a table that their file excludes
+# `promote` beside stopped nodes replicated a table that their file excludes
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** Fixing [the same for `run`](promotion-beside-a-stopped-run-takes-an-excluded-table.md).
 
@@ -8,8 +8,11 @@ Open. Security.
 
 **Cause.** Nodes that run inside a command [keep the source's selection](promotion-dropped-a-table-by-an-old-selection.md), since the command's file need not be capture's. Only `run` records a selection to compare the file with.
 
-**What was tried.** Nothing has been built. Going by the file once dropped a replicated table. A fix to try is to refuse when the source's selection has a table that the file excludes and the site lacks.
+**Fix.** Before it starts any node, a planned promotion asks the source which tables it selects. It refuses if the file does not select one of those, and the site lacks it (`SelectionCheck`). So does its dry run.
+Going by the file instead once dropped a replicated table, so a table that the site has stays.
 
-**How to avoid it.** Start the nodes with the edited file before you promote.
+**Limits.** The check is made once. What is created during the drain, or was created and dropped again before it, follows the source's selection.
 
-**Test.** `promotion_beside_stopped_nodes_takes_an_excluded_table` in `it/known-issues`.
+**Cost.** Two queries of the source's catalogs, before its writers are stopped.
+
+**Test.** `SelectionChangeTest.aPromotionThatRunsTheNodesDropsNoTableThatItsFileExcludes`

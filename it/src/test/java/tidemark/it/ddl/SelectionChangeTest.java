@@ -178,7 +178,15 @@ class SelectionChangeTest {
       eventually(() -> assertThat(refusal(replication.replica(), "TABLE holds")).isEmpty());
       replication.cluster().nodes().forEach(ChildProcess::kill);
 
-      replication.cluster().set("exclude", "[\"*.holds\"]");
+      replication.cluster().set("exclude", "[\"*.holds\", \"*.pins\"]");
+      replication.source().execute("CREATE TABLE pins AS SELECT 1234 AS pin");
+      for (String option : List.of("--dry-run", "--yes")) {
+        assertThat(finish(replication.cluster().command("promote", option), 1))
+            .contains("that the file does not select: public.pins\n");
+      }
+      assertThat(refusal(replication.replica(), "TABLE pins")).isEqualTo("42P01");
+
+      replication.source().execute("DROP TABLE pins");
       finish(replication.cluster().command("promote", "--yes"), 0);
 
       assertThat(replication.replica().rows("TABLE holds")).containsExactly("1");

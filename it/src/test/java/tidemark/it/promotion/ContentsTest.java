@@ -20,6 +20,7 @@ import tidemark.it.fixture.PlannedPromotions;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
@@ -66,6 +67,35 @@ class ContentsTest {
       assertThat(replica.value("INSERT INTO \"Sessions\" DEFAULT VALUES RETURNING id"))
           .isEqualTo("3");
       assertThat(replica.rows("SELECT relname FROM pg_class WHERE relname ^@ 'staged_'")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theSourceIsGivenBackIfTheSiteFreezesWhileTheyAreCopied() {
+    try (Drill drill = new Drill(Postgres.Version.DEFAULT, Postgres.Version.DEFAULT)) {
+      drill.follow("CREATE UNLOGGED TABLE drafts AS SELECT 1 AS id");
+      Database site = drill.second();
+      site.execute(
+          """
+          CREATE FUNCTION public.hold() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_sleep(3600) WHERE current_query() ~ 'staged_';
+          END $$;
+          CREATE EVENT TRIGGER hold ON ddl_command_start EXECUTE FUNCTION public.hold(); ALTER EVENT TRIGGER hold ENABLE ALWAYS
+          """);
+      ChildProcess command = drill.cluster().command("promote", "--yes");
+      String held =
+          "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ 'staged_'";
+      Replication.eventually(() -> assertThat(site.rows(held)).as(command::log).isNotEmpty());
+
+      drill.serverOf(site).pause();
+      try {
+        assertThat(finish(command, 1)).contains("the source takes writes as it did before");
+      } finally {
+        drill.serverOf(site).resume();
+      }
+
+      assertThat(Drill.answer(drill.first(), "keeper", "INSERT INTO drafts VALUES (2)")).isEmpty();
     }
   }
 

@@ -116,6 +116,11 @@ public final class DryRun {
     } else {
       OldSource source = OldSource.open(scope, request.source().orElseThrow(), notes::add);
       problems.addAll(source.obstaclesToStopping());
+      SelectionCheck.problem(
+              source.session(),
+              best.shards().get(0).session(),
+              request.config().orElseThrow().selection())
+          .ifPresent(problems::add);
       OwnerCheck.problem(primary).ifPresent(problems::add);
       PromotionReadiness.missingRoles(primary, PromotionReadiness.granteesOn(source.session()))
           .ifPresent(problems::add);

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.ServerWatch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
@@ -217,6 +219,8 @@ final class Preparation {
   /** Applies all that the queues hold. A source that is not lost is stopped first. */
   private Drained drain() throws Exception {
     Config given = request.config().orElseThrow();
+    Optional<OldSource> source =
+        request.sourceLost() ? Optional.empty() : Optional.of(openSource(given));
     try (Scope nodes = new Scope()) {
       LocalNodes.Started local = LocalNodes.start(nodes, given);
       local
@@ -225,17 +229,28 @@ final class Preparation {
       ReplicationDrain drain =
           new ReplicationDrain(local.config().withAccepted(given.accepted()), reachable, listener);
       AtomicReference<Drained> drained = new AtomicReference<>();
-      nodes.runInterruptibly("drain", () -> drained.set(drainWith(drain)));
+      nodes.runInterruptibly("drain", () -> drained.set(drainWith(drain, source)));
       return drained.get();
     }
   }
 
-  private Drained drainWith(ReplicationDrain drain) throws Exception {
-    if (request.sourceLost()) {
-      return new Drained(drain.toGate(!request.choice().atLastWhole()));
-    }
+  private OldSource openSource(Config config) throws SQLException, InterruptedException {
     OldSource source = OldSource.open(scope, request.source().orElseThrow(), listener);
-    return new Drained(drain.everything(scope, source, hooks), Optional.of(source));
+    Optional<Problem> unwanted =
+        SelectionCheck.problem(
+            source.session(), reachable.best().shards().get(0).session(), config.selection());
+    if (unwanted.isPresent()) {
+      throw new ProblemException(List.of(unwanted.get()));
+    }
+    return source;
+  }
+
+  private Drained drainWith(ReplicationDrain drain, Optional<OldSource> source) throws Exception {
+    return new Drained(
+        source.isPresent()
+            ? drain.everything(scope, source.get(), hooks)
+            : drain.toGate(!request.choice().atLastWhole()),
+        source);
   }
 
   /** Returns the reasons why readers may have seen more than is promoted. */
@@ -276,7 +291,12 @@ final class Preparation {
     if (!contents.tables().isEmpty() || contents.largeObjects() > 0) {
       listener.say("copying the rows of unlogged tables, and large objects");
     }
-    new ContentsCopy(closed, best.primary().session(), inputs.gate()).stage(contents);
+    try (Scope watch = new Scope()) {
+      SiteServer site = best.primary();
+      ServerWatch.guard(
+          watch, site.session(), Database.replica(site.uri()), SiteServer.NETWORK_TIMEOUT);
+      new ContentsCopy(closed, site.session(), inputs.gate()).stage(contents);
+    }
     return contents;
   }
 

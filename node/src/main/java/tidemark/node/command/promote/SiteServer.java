@@ -43,7 +43,7 @@ final class SiteServer {
    * The network timeout. Until it is chosen, a server must not be able to block the promotion
    * forever.
    */
-  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long READERS_GRACE_NANOS = Duration.ofMillis(300).toNanos();
   private static final long READERS_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();

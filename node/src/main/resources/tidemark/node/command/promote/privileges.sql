@@ -30,10 +30,15 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark.drop_reader(kind text, target text, role name) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.drop_reader(kind text, target text, role name, only_column name DEFAULT '') RETURNS void
+  LANGUAGE plpgsql AS $$
 BEGIN
-  IF role <> current_user AND (role = 'public' OR to_regrole(quote_ident(role)) IS NOT NULL) THEN
-    EXECUTE format('REVOKE %s ON %s %s FROM %I CASCADE', CASE kind WHEN 'TABLE' THEN 'SELECT' ELSE 'USAGE' END, kind, target, role);
+  IF role <> current_user AND (role = 'public' OR to_regrole(quote_ident(role)) IS NOT NULL)
+    AND (only_column = '' OR EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname) = (to_regclass(target), only_column)))
+  THEN
+    EXECUTE format(
+      'REVOKE %s %s ON %s %s FROM %I CASCADE', CASE kind WHEN 'TABLE' THEN 'SELECT' ELSE 'USAGE' END,
+      '(' || quote_ident(nullif(only_column, '')) || ')', kind, target, role);
   END IF;
 END $$;
 
@@ -91,6 +96,35 @@ BEGIN
   IF tidemark.count_grants_by(quote_ident(role)::regrole) = before THEN -- PostgreSQL only warns.
     RAISE '% cannot pass that privilege on', quote_ident(role) USING ERRCODE = '42501';
   END IF;
+END $$;
+
+-- For this function and the next two, see DefinerRoutines.
+CREATE FUNCTION tidemark.refusing_body() RETURNS text LANGUAGE sql IMMUTABLE
+RETURN $$BEGIN
+  RAISE 'this routine is being promoted' USING ERRCODE = '40001',
+    HINT = 'Try again shortly. If "tidemark promote" has ended, run it again.';
+END$$;
+
+CREATE FUNCTION tidemark.hold_routine(signature text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass('tidemark.held_routine') IS NULL THEN
+    RETURN; -- A step that had failed is tried again, after the release.
+  END IF;
+  WITH held AS (
+    INSERT INTO tidemark.held_routine
+    SELECT p.oid, prolang, prosrc FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE p.oid = to_regprocedure(signature) AND lanpltrusted
+    RETURNING routine)
+  UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql'), prosrc = tidemark.refusing_body()
+  WHERE oid = (TABLE held);
+END $$;
+
+-- One that its owner has replaced meanwhile stays as it is.
+CREATE FUNCTION tidemark.release_routines() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE pg_proc SET prolang = language, prosrc = body FROM tidemark.held_routine
+  WHERE oid = routine AND prosrc = tidemark.refusing_body();
+  DROP TABLE tidemark.held_routine;
 END $$;
 
 -- Grants a privilege on what comes with PostgreSQL or an extension. This release may lack what is built in.

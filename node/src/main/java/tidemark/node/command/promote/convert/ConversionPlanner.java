@@ -45,6 +45,7 @@ public final class ConversionPlanner {
   private final PrivilegeText privileges;
   private final EarlyReaders readers;
   private final GeneratedColumns generated;
+  private final DefinerRoutines definers;
 
   public ConversionPlanner(Session session, PromotedTables promotedTables, ConversionSteps steps)
       throws SQLException {
@@ -58,6 +59,7 @@ public final class ConversionPlanner {
     standIns = new StandIns(session, promotedTables, steps);
     reach = new GrantReach(promotedTables);
     queries = new QueryReach(promotedTables);
+    definers = new DefinerRoutines(promotedTables, queries, proofs.mayMark(), steps);
     this.proofs = proofs;
     text = new SourceText(promotedTables, true);
     OrderedColumns ordered = new OrderedColumns(session, promotedTables, steps);
@@ -133,6 +135,7 @@ public final class ConversionPlanner {
     remains.addSteps();
     steps.require(ConversionPhase.OPEN, "the read-only default", ReadOnlyDefault.RESET);
     sharedSchemas.protectOwnObjects(steps);
+    definers.addFirstSteps();
     addFoundation();
     add(Stage.FUNCTION);
     tables.setAsideIncomplete();
@@ -160,6 +163,7 @@ public final class ConversionPlanner {
     add(Stage.LATE_OWNER);
     standIns.addSteps();
     List.of(Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER).forEach(this::add);
+    definers.addLastSteps();
     readers.addSteps(reach);
     for (Statement own : new CarriedObjects(session).handOver(promotedTables.all(Name.class))) {
       if (own.stage() != Stage.GRANT
@@ -295,6 +299,7 @@ public final class ConversionPlanner {
     if (statement.creates() != 0) {
       step.creates(statement.creates());
       privileges.undoDefaults(statement.creates(), step);
+      definers.hold(statement.creates(), step);
     }
     // Replication has made some types, and a policy may be there before its stand-in is tried.
     if (statement.creates() == 0 || ownObjects.isReplicatedType(statement.creates())) {

@@ -5,12 +5,14 @@ import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.node.Json;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
+import tidemark.node.io.definitions.Definitions.Column;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
@@ -62,12 +64,37 @@ final class EarlyReaders {
     Set.copyOf(readings.keySet()).forEach(this::spareLastingGrants);
   }
 
-  /** The end of a loan revokes all that the owner has let the role read. */
+  /**
+   * Revoking a table revokes its columns too. So a role that has columns from the owner is lent the
+   * others one by one. One that has the whole object needs no loan.
+   */
   private void spareLastingGrants(int object) {
-    Set<String> lasting = new HashSet<>();
-    lasting.add(owners.get(object));
-    readings.get(object).stream().filter(it -> !it.isLoan()).forEach(it -> lasting.add(it.role()));
-    readings.get(object).removeIf(it -> it.isLoan() && lasting.contains(it.role()));
+    Set<Reading> lasting = new LinkedHashSet<>(readings.get(object));
+    lasting.removeIf(Reading::isLoan);
+    Set<Reading> kept = new LinkedHashSet<>(lasting);
+    for (Reading loan : readings.get(object)) {
+      String role = loan.role();
+      if (!loan.isLoan()
+          || role.equals(owners.get(object))
+          || lasting.contains(new Reading(role, "", false))) {
+        continue;
+      }
+      boolean byColumn =
+          loan.column().isEmpty() && lasting.stream().anyMatch(it -> it.role().equals(role));
+      for (String column : byColumn ? columnsOf(object) : List.of(loan.column())) {
+        if (!lasting.contains(new Reading(role, column, false))) {
+          kept.add(new Reading(role, column, true));
+        }
+      }
+    }
+    readings.replaceValues(object, kept);
+  }
+
+  private List<String> columnsOf(int table) {
+    return tables.relation(table).stream()
+        .flatMap(relation -> relation.columns().stream())
+        .map(Column::unquoted)
+        .toList();
   }
 
   private void add(Statement grant, boolean isLoan) {
@@ -130,17 +157,17 @@ final class EarlyReaders {
   }
 
   private void endLoans(String kind, String name, int object) {
-    for (String role :
+    List<String> revocations =
         readings.get(object).stream()
             .filter(Reading::isLoan)
-            .map(Reading::role)
-            .distinct()
-            .toList()) {
+            .map(loan -> TableSteps.call("drop_reader", kind, name, loan.role(), loan.column()))
+            .toList();
+    if (!revocations.isEmpty()) {
       steps
           .add(
               ConversionPhase.CONVERT,
               "ending an early grant on " + name,
-              TableSteps.call("drop_reader", kind, name, role))
+              String.join("; ", revocations))
           .of(object);
     }
   }

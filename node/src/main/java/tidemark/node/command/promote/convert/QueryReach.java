@@ -74,6 +74,13 @@ final class QueryReach {
             .breadthFirst(view));
   }
 
+  /** All that these expressions may read or call. */
+  Set<Integer> from(Collection<String> expressions) {
+    return ImmutableSet.copyOf(
+        Traverser.<Integer>forGraph(id -> mentions.computeIfAbsent(id, this::mentionedBy))
+            .breadthFirst(mentionedIn(expressions)));
+  }
+
   /** Whether the view or routine may run a query that is a string, and so any code at all. */
   boolean isOpenEnded(int object) {
     return from(object).stream()

@@ -1,0 +1,85 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.promotion.Drill.answer;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** Readers whose rights come from others, before a promotion has made the source's grants. */
+class ReadersMeanwhileTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE cards AS SELECT 1 AS id, 2 AS "home branch", 1234 AS pin; CREATE TABLE loans AS SELECT 3 AS id, 4 AS rate;
+      GRANT SELECT ON cards, loans TO analyst WITH GRANT OPTION; GRANT SELECT (id) ON cards, loans TO teller;
+      CREATE FUNCTION pins() RETURNS int8 STABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT count(pin) FROM public.cards';
+      CREATE FUNCTION caller() RETURNS text STABLE SECURITY DEFINER RETURN current_user::text;
+      CREATE FUNCTION doubled(int) RETURNS int IMMUTABLE SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+      CREATE FUNCTION code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.doubled($1); END';
+      CREATE UNIQUE INDEX ON loans (code(id)); COMMENT ON TABLE loans IS 'This comes between the routines and the grants';
+      SET ROLE analyst; GRANT SELECT ("home branch") ON cards TO teller; GRANT SELECT ON loans TO teller
+      """;
+
+  private static final String LINGER =
+      """
+      CREATE FUNCTION public.linger() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_sleep(2) FROM pg_event_trigger_ddl_commands() WHERE object_identity = 'public.loans';
+      END $$;
+      CREATE EVENT TRIGGER linger ON ddl_command_end WHEN TAG IN ('COMMENT') EXECUTE FUNCTION public.linger();
+      ALTER EVENT TRIGGER linger ENABLE ALWAYS
+      """;
+
+  /** To be retried, or a routine that is yet to be made. */
+  private static final String NO_ANSWER = "(08|40|57)...|42883";
+
+  @SideBySide
+  @Test
+  void passedOnColumnsAndDefinersRoutinesAnswerRightlyOrNotAtAll() {
+    try (Drill drill = new Drill(Postgres.Version.OLDEST, Postgres.Version.DEFAULT)) {
+      drill.follow(SCHEMA);
+      Database site = drill.second();
+      site.execute(LINGER);
+      Map<String, String> expected =
+          Map.of(
+              "SELECT id + \"home branch\" FROM cards", "3",
+              "SELECT pin FROM cards", "42501",
+              "SELECT id + rate FROM loans", "7",
+              "SELECT pins()", "1",
+              "SELECT caller()", "keeper");
+      eventually(() -> assertThat(answer(site, "teller", "SELECT rate FROM loans")).isEqualTo("4"));
+
+      ChildProcess command = drill.cluster().command("promote", "--yes");
+      Set<String> wrong = new HashSet<>();
+      while (command.isAlive()) {
+        expected.forEach(
+            (query, due) -> {
+              String got = answer(site, "teller", query);
+              if (!due.equals(got) && !String.valueOf(got).matches(NO_ANSWER)) {
+                wrong.add(query + ": " + got);
+              }
+            });
+      }
+      finish(command, 0);
+
+      assertThat(wrong).isEmpty();
+      expected.forEach((query, due) -> assertThat(answer(site, "teller", query)).isEqualTo(due));
+      assertThat(site.value("SELECT prosrc FROM pg_proc WHERE proname = 'pins'"))
+          .isEqualTo("SELECT count(pin) FROM public.cards");
+      assertThat(answer(site, "keeper", "REVOKE SELECT ON cards, loans FROM analyst CASCADE"))
+          .isEmpty();
+      assertThat(
+              site.rows(
+                  "SELECT table_name, column_name FROM information_schema.column_privileges"
+                      + " WHERE grantee = 'teller' AND grantor = 'keeper'"))
+          .containsOnly("cards|id", "loans|id");
+    }
+  }
+}
