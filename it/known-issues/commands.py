@@ -1,25 +1,6 @@
 from runner import *
 
 
-@expected_to_fail("without-tls-another-user-can-pose-as-a-stopped-node", fails_with="has asked another user's process for a session")
-@case()
-def another_user_poses_as_a_stopped_node(rig):
-    """Without [tls], a node takes whoever listens on a stopped node's port for its ZooKeeper server, or its bookie."""
-    port = free_ports(5)
-    text = rig.config.read_text().replace('"coordination", ', "")
-    rig.config.write_text(f'{text}\n[nodes.two]\nroles = ["coordination"]\nport = {port}\n')
-    listen = f"""import socket
-server = socket.create_server(("127.0.0.1", {port + 2}))
-server.settimeout(50)
-print(flush=True)
-while not server.accept()[0].recv(1):
-    pass"""
-    with subprocess.Popen(["/usr/bin/python3", "-c", listen], user="postgres", cwd="/", stdout=subprocess.PIPE) as impostor:
-        impostor.stdout.readline()
-        rig.start()
-        assert impostor.wait() != 0, "the node has asked another user's process for a session"
-
-
 @expected_to_fail("pg-upgrade-loses-the-old-replica-identities", fails_with="keeps REPLICA IDENTITY FULL")
 @case()
 def destroy_after_pg_upgrade(rig):

@@ -53,16 +53,3 @@ def data_directory_is_lost_beside_a_promoted_first_site(rig):
     run = rig.processes["run"]
     assert eventually(lambda: run.poll() is not None or attempt(rig.b, "TABLE bystander") == [(1,)], 150), "nothing has happened"
     assert run.poll() is None, f"run has ended with {run.poll()}"
-
-
-@expected_to_fail("a-cluster-cannot-lose-most-of-its-bookies-by-configuration", fails_with="the row has not arrived", race=True)
-@case(Cluster, servers="replica", sites="replica = {replica}", nodes={name: f"roles = {ALL_ROLES}" for name in ("n1", "n2", "n3")})
-def three_nodes_become_one(rig):
-    """All nodes are stopped, and two are taken out of the configuration."""
-    rig.follow()
-    rig.kill()
-    rig.nodes = {"n1": rig.nodes["n1"]}
-    rig.configure(rig.sites)
-    rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
-    rig.start()
-    assert eventually(lambda: attempt(rig.replica, "TABLE bystander") == [(1,)], 60), f"the row has not arrived: {rig.status()['summary']}"

@@ -115,23 +115,6 @@ def large_transaction_is_decoded_again_after_a_failover(rig):
         assert again < 25, f"the source decoded {again} MB again"
 
 
-@expected_to_fail("superusers-on-a-head-take-the-connections-of-a-copy", fails_with="the copy has no connection left")
-@case(Cluster, servers="head a", sites="sites.main.heads = [{head}]\nsites.main.shards = [[{a}]]")
-def superusers_on_a_head_take_the_connections_of_a_copy(rig):
-    """While Tidemark is down, a pool connects to the head until it is refused. Each of its sessions reads one row."""
-    rig.a.sql("ALTER SYSTEM SET max_connections = 50")
-    rig.a.stop()
-    rig.a.start()
-    rig.follow(BANK)
-    rig.kill()
-    others = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"
-    assert eventually(lambda: not rig.a.sql(others), 150), "the set-up has failed"
-    with contextlib.ExitStack() as pool:
-        answers = [attempt(pool.enter_context(contextlib.closing(session(rig.head))), "SELECT count(*) > 0 FROM accounts") for _ in range(60)]
-        assert answers[0] == [(True,)], f"the set-up has failed: {answers[0]}"
-        assert "too many clients" not in str(attempt(rig.a, "SELECT")), "the copy has no connection left"
-
-
 TWO_CAPTURES = dict(servers="replica", sites="replica = {replica}",
                     nodes={"one": 'roles = ["coordination", "queue", "gate", "apply"]', "first": 'roles = ["capture"]', "second": 'roles = ["capture"]'})
 GROUPS = {"one": 0, "first": 4711, "second": 4712}  # The packet filter tells the nodes apart by these.

@@ -22,7 +22,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
-| Security | [Without TLS, another user of the machine can pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
 | Stop | [A backup of a replica by `pg_dumpall`, or with `--create`, restores nothing](a-dump-with-its-database-restores-nothing.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
@@ -48,12 +47,9 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
 | Stop | [After the first switchover with an offset, waiting for an earlier LSN times out](waiting-for-an-lsn-from-before-an-offset-times-out.md) |
 | Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
-| Stop | [Capture keeps its role if its link to the bookies loses only large packets](capture-keeps-its-role-on-a-link-that-loses-large-packets.md) |
-| Stop | [Capture waits for bookies that were taken out of the configuration](a-cluster-cannot-lose-most-of-its-bookies-by-configuration.md) |
 | Stop | [If a chosen copy dies late in the promotion of several shards, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
 | Stop | [Overlapping refills keep a table from its resync](overlapping-refills-keep-a-table-from-its-resync.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
-| Stop | [Superusers on a head can take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [The lowest `interval` closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
@@ -560,6 +556,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [The way back restored a revoked grant on a column, or stopped at one](the-way-back-restored-a-revoked-column-grant.md) |
 | Security | [The way back restored rights that had been revoked on the new primary](the-way-back-restored-revoked-rights.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
+| Security | [Without TLS, another user of the machine could pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
 | Security | [`BYPASSRLS` that the source had taken away held on the replica](a-lost-attribute-held-on-the-replica.md) |
 | Security | [`REVOKE SET OPTION` was not followed](a-revoked-set-option-still-held.md) |
@@ -718,6 +715,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Behind a slow link, a site never got through a backlog](reads-over-a-slow-link-timed-out-and-were-repeated-for-ever.md) |
 | Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
 | Stop | [Capture did not start if an old ZooKeeper listed ledgers that a bookie had half removed](old-zookeeper-lists-ledgers-that-a-bookie-half-removed.md) |
+| Stop | [Capture kept its role if its link to the bookies lost only large packets](capture-keeps-its-role-on-a-link-that-loses-large-packets.md) |
+| Stop | [Capture waited for bookies that were taken out of the configuration](a-cluster-cannot-lose-most-of-its-bookies-by-configuration.md) |
 | Stop | [Captures with different heaps judged a very large row differently](captures-with-different-heaps-judge-a-row-differently.md) |
 | Stop | [Commands used the password of the last `run`, though the file had a new one](commands-used-the-password-of-the-last-run.md) |
 | Stop | [DDL beside a long exclusive lock held back the grants at a promotion](ddl-beside-a-long-lock-counts-as-unread.md) |
@@ -748,6 +747,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Shards rebuilt each other in turn, if keys of large rows were updated](shards-rebuild-each-other-in-turn.md) |
 | Stop | [Shards that wait for closed tables stopped for good when a type was replaced](waiting-shards-stopped-at-a-replaced-type.md) |
 | Stop | [Some 50,000 commits with DDL during a pause stopped capture for good](backlog-of-ddl-outgrows-a-listing.md) |
+| Stop | [Superusers on a head could take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
 | Stop | [The first enum stopped a site whose database an ordinary role owned](the-first-enum-stopped-a-database-of-an-ordinary-owner.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
 | Stop | [The missing library of an unused extension stopped capture](a-missing-library-of-an-unused-extension-stopped-capture.md) |

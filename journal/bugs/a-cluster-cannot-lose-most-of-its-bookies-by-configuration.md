@@ -1,6 +1,6 @@
-# Capture waits for bookies that were taken out of the configuration
+# Capture waited for bookies that were taken out of the configuration
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,8 +8,9 @@ Open. Stop.
 
 **Cause.** The open ledgers were written to three bookies, and fencing them takes two.
 
-**What was tried.** Nothing was built. One bookie of three may lack acknowledged frames, so going on with it alone is not safe.
+**Fix.** One bookie of three may lack acknowledged frames, so going on with it alone is not safe. If too few of a ledger's bookies are in the file to fence it, the queues are made anew from the source, as after the loss of two disks.
+That waits until every bookie of the file has registered, since one whose address has changed is known by its old id until then. It also waits for the source: without that, the removed nodes have the only copy.
 
-**How to avoid it.** Replace a bookie, and do not remove it. If it has happened, put the nodes back into the file and start them. For a smaller cluster, `destroy` this one and sync again.
+**Cost.** If the source has released WAL that the replica lacks, all tables are copied again. If the leading gate has left the file too, [the rule for gates](../../docs/cluster.md#from-day-to-day) still holds, and the log names its remedy.
 
-**Test.** `three_nodes_become_one` in `it/known-issues/data_directory.py`
+**Test.** `TwoBadDisksTest.queuesWhoseBookiesHaveLeftTheFileAreReplaced`

@@ -1,6 +1,6 @@
-# Capture keeps its role if its link to the bookies loses only large packets
+# Capture kept its role if its link to the bookies lost only large packets
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** An independent test of the latest fixes.
 
@@ -8,8 +8,9 @@ Open. Stop.
 
 **Cause.** [Nodes are compared](a-role-stayed-on-a-node-that-lacked-one-link.md) only by whether the bookies accept a connection. With `[existing]` servers, not even by that.
 
-**What was tried.** Nothing. It takes a request of some kilobytes in BookKeeper's protocol.
+**Fix.** Each connection now carries 8 kB, and counts only if the other kernel acknowledges them within a second. Of `[existing]` bookies, up to five that take frames are asked.
+A real request was rejected: on the node's own connection it waits behind capture's writes, so a busy leader would look worse than its idle spare. On a new one it needs TLS, or a reading of the kernel's list of sockets.
 
-**How to avoid it.** Stop that capture node.
+**Cost.** 8 kB to each bookie three times a second, while a site is late.
 
-**Test.** `capture_whose_link_to_the_bookies_loses_large_packets_keeps_its_role` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `TimedServersTest.aBookieThatAcceptsAConnectionButNoRequestIsNotReached`. None runs it against `[existing]` bookies.

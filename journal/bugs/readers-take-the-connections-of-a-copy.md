@@ -12,6 +12,6 @@ blames a large transaction.
 **Fix.** The gate sets the head database's `CONNECTION LIMIT` to what the smallest copy can spare beside `apply.connections` and 20 more (`ReaderLimit`).
 An operator's lower limit stays. It holds while Tidemark is down.
 
-**Cost.** A head refuses further readers with 53300. PostgreSQL exempts superusers, so [a pool of those can still fill a copy](superusers-on-a-head-take-the-connections-of-a-copy.md). The head's layout has a new column.
+**Cost.** A head refuses further readers with 53300. PostgreSQL exempts superusers, so [a pool of those could still fill a copy](superusers-on-a-head-take-the-connections-of-a-copy.md). The head's layout has a new column.
 
 **Test.** `OneMachineTest.theHeadsReadersLeaveTheWorkersTheirConnections`

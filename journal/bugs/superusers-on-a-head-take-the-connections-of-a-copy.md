@@ -1,6 +1,6 @@
-# Superusers on a head can take all connections of a copy
+# Superusers on a head could take all connections of a copy
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the fix for [readers that take a copy's connections](readers-take-the-connections-of-a-copy.md).
 
@@ -9,10 +9,9 @@ Open. Stop.
 **Cause.** Each session on a head keeps one connection to the copy, as Tidemark's own role, so the copy can reserve none for the workers.
 [The head's `CONNECTION LIMIT`](readers-take-the-connections-of-a-copy.md) does not bind superusers.
 
-**What was tried.** Nothing was built. To end such sessions on the copy takes a connection there, and to end them on the head would lock out the operator.
-A role of its own for the heads' connections could have a limit, but has to be created, given a password and let in on every copy.
+**Fix.** While a head has more sessions than its limit, its guard lets only the oldest read, and gives the others 53300 before they connect to a copy. They can still log in and run anything else, so no operator is locked out.
+Counting all sessions, and not the older ones, would have refused a whole pool for its last connection.
 
-**How to avoid it.** Do not let applications read as a superuser. Or give the head a lower `max_connections` than its copies, by `apply.connections` and 20 more.
-Tidemark goes on by itself once the sessions have ended.
+**Cost.** One look at `pg_database` in each call of the guard. A superuser's session beyond the limit is refused, where it used to be served from the workers' share.
 
-**Test.** `superusers_on_a_head_take_the_connections_of_a_copy` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ReadersWithoutAGateTest.superusersLeaveACopyRoomForTidemark`

@@ -1,6 +1,6 @@
-# Without TLS, another user of the machine can pose as a stopped node
+# Without TLS, another user of the machine could pose as a stopped node
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** Developers or testers of this round's fixes; which of them was not recorded.
 
@@ -9,9 +9,10 @@ libraries' protocols, such a process could be given the cluster's state, or fram
 
 **Cause.** ZooKeeper's and BookKeeper's clients, and ZooKeeper's members, do not ask whom they have reached.
 
-**What was tried.** [Every port, and Tidemark's own links in both directions](cluster-without-tls-trusts-local-users.md), now check the other user.
-The libraries' outgoing connections would each need a further patch between connecting and the first byte, and none was made.
+**Fix.** [As Tidemark's own links did](cluster-without-tls-trusts-local-users.md), all four kinds of connection ask the kernel whose listener they have reached, between connecting and the first byte (`ListenerCheck`):
+a ZooKeeper client's, a voter's, a follower's and a BookKeeper client's. A running member's quorum port is free until it leads, so that one needed no stopped node.
+A check before connecting would have needed no patch, but ZooKeeper's client sleeps for up to a second between choosing a server and connecting to it.
 
-**How to avoid it.** Add `[tls]` to the cluster file, and run `tidemark certs`.
+**Cost.** Without TLS, each of those connections reads the kernel's list of listeners. Two classes lie in ZooKeeper's own packages. Servers under `[existing]` are not checked, since they may be any user's.
 
-**Test.** `another_user_poses_as_a_stopped_node` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ImpostorTest`, which needs root

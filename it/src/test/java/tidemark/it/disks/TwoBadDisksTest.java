@@ -174,6 +174,26 @@ class TwoBadDisksTest {
     }
   }
 
+  /** The one that is left cannot say where the open ledgers end. */
+  @SideBySide
+  @Test
+  void queuesWhoseBookiesHaveLeftTheFileAreReplaced() {
+    ClusterShape shape = ClusterShape.parse("coordination,3xqueue,capture+gate+apply");
+    try (Postgres sourceServer = Site.smallServer();
+        Postgres server = Site.smallServer();
+        Replication replication = start(sourceServer, server, it -> it.shape(shape))) {
+      LocalCluster cluster = replication.cluster();
+      replication.assertSameAfter("INSERT INTO t VALUES (1)");
+      cluster.nodes().forEach(ChildProcess::kill);
+      replication.source().execute("INSERT INTO t VALUES (2)");
+
+      List.of("queue2", "queue3").forEach(cluster::remove);
+      cluster.nodes().forEach(ChildProcess::restart);
+
+      awaitRows(replication, replication.replica());
+    }
+  }
+
   private static void awaitRows(Replication replication, Database copy) {
     String query = "SELECT count(*) || ' ' || coalesce(sum(k), 0) FROM t";
     String expected = replication.source().value(query);

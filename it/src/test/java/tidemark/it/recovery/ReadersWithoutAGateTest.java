@@ -3,6 +3,8 @@ package tidemark.it.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.OpenTransaction;
@@ -55,6 +57,47 @@ class ReadersWithoutAGateTest {
                   .database()
                   .rows("SELECT FROM pg_stat_activity WHERE backend_type = 'client backend'"))
           .hasSizeLessThan(70);
+    }
+  }
+
+  /** PostgreSQL does not hold them to the head's connection limit. */
+  @Test
+  void superusersLeaveACopyRoomForTidemark() {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE items (id serial PRIMARY KEY)");
+    try (Site site =
+            Site.startEach(
+                "main",
+                new Site.Layout(1, 1, 1, false),
+                i ->
+                    Postgres.start(
+                        Map.of(
+                            "shared_buffers", "32MB", "max_connections", i == 0 ? "100" : "60")));
+        Replication replication = Replication.between(source, site, it -> it);
+        Scope readers = new Scope()) {
+      replication.assertSame();
+      replication.run().kill();
+      replication.awaitRows(
+          replication.replica(),
+          "SELECT count(*) FROM pg_stat_activity WHERE application_name ^@ 'tidemark '",
+          "0");
+
+      List<String> refusals = new ArrayList<>();
+      for (int i = 0; i < 60; i++) {
+        try {
+          readers.own(OpenTransaction.on(replication.replica(), "TABLE items"));
+        } catch (SQLException e) {
+          refusals.add(e.getSQLState());
+        }
+      }
+
+      assertThat(refusals).hasSizeBetween(20, 55).containsOnly("53300");
+      replication.run().restart();
+      source.execute("INSERT INTO items DEFAULT VALUES");
+      replication.awaitRows(
+          replication.replica(),
+          "SELECT lsn >= %d FROM tidemark.consistent".formatted(replication.sourceLsn().bits()),
+          "t");
     }
   }
 }

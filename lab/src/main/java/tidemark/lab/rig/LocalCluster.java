@@ -207,6 +207,14 @@ public final class LocalCluster implements AutoCloseable {
     shape = new ClusterShape(all);
   }
 
+  /** Takes a dead node out of the cluster file. */
+  public void remove(String dead) {
+    nodes.remove(dead);
+    settings.keySet().removeIf(key -> key.startsWith("nodes." + dead + "."));
+    writeConfigFile();
+    shape = new ClusterShape(shape.nodes().stream().filter(it -> !it.name().equals(dead)).toList());
+  }
+
   private void writeConfigFile() {
     ClusterFile.write(configFile(), settings, Map.of());
     ownSettings.forEach((node, own) -> ClusterFile.write(configFile(node), settings, own));

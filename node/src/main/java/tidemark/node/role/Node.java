@@ -26,6 +26,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.ExistingPathCheck;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.upgrade.Upgrade;
+import tidemark.node.embedded.ListenerCheck;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.NodeLinkServer;
@@ -113,6 +114,9 @@ public final class Node {
     Supplier<Config> present = () -> direction.applyTo(given);
     Config config =
         direction.passing(given, now -> PeerAddressCheck.refuseOtherReplicators(now, self));
+    if (config.existing().isEmpty() && config.tls().isEmpty()) {
+      ListenerCheck.turnOn();
+    }
     Optional<BooleanSupplier> inQuorum =
         self.roles().contains(NodeConfig.Role.COORDINATION)
             ? Optional.of(
@@ -163,7 +167,7 @@ public final class Node {
           unused -> direction.onceAnnounced(zooKeeper, () -> recordOwner(zooKeeper, self)).run());
     }
     NodeLinkServer linkServer = new NodeLinkServer(config);
-    DemotionWatch demotions = new DemotionWatch(scope, config, self, zooKeeper);
+    DemotionWatch demotions = new DemotionWatch(scope, config, self, zooKeeper, ledgers);
     for (NodeConfig.Role role : self.roles()) {
       BooleanSupplier isDemoted = () -> demotions.isDemoted(role);
       Consumer<Task> start =

@@ -1,9 +1,14 @@
 package tidemark.node.embedded.bookkeeper;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
+import java.net.SocketAddress;
 import java.util.concurrent.ScheduledExecutorService;
 import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
 import org.apache.bookkeeper.auth.ClientAuthProvider;
@@ -19,6 +24,7 @@ import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
+import tidemark.node.embedded.ListenerCheck;
 
 /**
  * A client's connections to the bookies. When the start of TLS fails, BookKeeper's own holds the
@@ -87,7 +93,37 @@ public final class BookieConnections extends BookieClientImpl {
       public void disconnect() {
         disconnect(false);
       }
+
+      @Override
+      public void handlerAdded(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new CheckedConnect());
+      }
     };
+  }
+
+  /** Fails a connection that {@link ListenerCheck} refuses, before BookKeeper hears of it. */
+  private static final class CheckedConnect extends ChannelOutboundHandlerAdapter {
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
+    public void connect(
+        ChannelHandlerContext context, SocketAddress peer, SocketAddress own, ChannelPromise done) {
+      ChannelPromise connected = context.newPromise();
+      connected.addListener(
+          outcome -> {
+            if (!outcome.isSuccess()) {
+              done.tryFailure(outcome.cause());
+              return;
+            }
+            try {
+              ListenerCheck.check(peer);
+              done.trySuccess();
+            } catch (IOException | UncheckedIOException e) {
+              done.tryFailure(e);
+              context.close();
+            }
+          });
+      context.connect(peer, own, connected);
+    }
   }
 
   @Override

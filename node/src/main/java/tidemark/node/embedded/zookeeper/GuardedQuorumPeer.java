@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.CheckedPeerSockets;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
@@ -148,6 +150,7 @@ class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public QuorumCnxManager createCnxnManager() {
+    CheckedPeerSockets.useForElections();
     HandshakeLimiter handshakeLimiter = new HandshakeLimiter(MAX_HANDSHAKES);
     return new QuorumCnxManager(
         this,
@@ -208,6 +211,11 @@ class GuardedQuorumPeer extends QuorumPeer {
         greeter.start();
       }
     };
+  }
+
+  @Override
+  protected Follower makeFollower(FileTxnSnapLog log) throws IOException {
+    return CheckedPeerSockets.newFollower(this, log, getZkDb());
   }
 
   @Override

@@ -2,11 +2,14 @@ package tidemark.node.io.queue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
+import com.google.common.net.HostAndPort;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.ClientContext;
@@ -41,6 +45,7 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 public final class LedgerClient implements AutoCloseable {
   private static final BookKeeper.DigestType DIGEST = BookKeeper.DigestType.CRC32C;
   private static final byte[] NO_PASSWORD = {};
+  private static final int SAMPLED_BOOKIES = 5;
   private static final int WARM_UP_ENTRIES = 20_000;
 
   /**
@@ -123,10 +128,51 @@ public final class LedgerClient implements AutoCloseable {
     try {
       return client().openLedger(ledger, DIGEST, NO_PASSWORD);
     } catch (BKException.BKLedgerRecoveryException e) {
+      if (config.existing().isEmpty() && hasLostItsBookies(ledger)) {
+        throw new RemovedBookiesException(e);
+      }
       // The usual case is a node's own queue role, which listens only once it has read its journal.
       throw new IOException(
           "too few queue nodes answer; one that has just started may not be ready", e);
     }
+  }
+
+  /** A bookie takes its present id into the ledgers before it registers, so all must have. */
+  private boolean hasLostItsBookies(long ledger) throws Exception {
+    Set<BookieId> listed = listedBookies();
+    Optional<LedgerMetadata> found =
+        Sets.union(register().writable(), register().full()).containsAll(listed)
+            ? describe(ledger).map(Versioned::getValue)
+            : Optional.empty();
+    return found
+        .filter(
+            it ->
+                it.getAllEnsembles().lastEntry().getValue().stream()
+                        .filter(listed::contains)
+                        .count()
+                    <= it.getWriteQuorumSize() - it.getAckQuorumSize())
+        .isPresent();
+  }
+
+  private Set<BookieId> listedBookies() {
+    return config.membersWith(NodeConfig.Role.QUEUE).stream()
+        .map(member -> BookieId.parse(QueueClient.bookieId(config, member)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Those of the cluster file; or, of an existing BookKeeper, a few that take frames. */
+  public List<HostAndPort> bookieAddresses() throws Exception {
+    if (config.existing().isEmpty()) {
+      return config.membersWith(NodeConfig.Role.QUEUE).stream()
+          .map(it -> HostAndPort.fromString(it.queueAddress()).withDefaultPort(it.queuePort()))
+          .toList();
+    }
+    return register().writable().stream()
+        .sorted(Comparator.comparing(BookieId::getId))
+        .limit(SAMPLED_BOOKIES)
+        .map(client().getBookieAddressResolver()::resolve)
+        .map(it -> HostAndPort.fromParts(it.getHostName(), it.getPort()))
+        .toList();
   }
 
   /**
@@ -282,9 +328,7 @@ public final class LedgerClient implements AutoCloseable {
   public boolean isOnNoBookie(Exception failure) {
     return config.existing().isEmpty()
         && Retry.unwrap(failure) instanceof LedgerRead.MissingException missing
-        && config.membersWith(NodeConfig.Role.QUEUE).stream()
-            .map(member -> BookieId.parse(QueueClient.bookieId(config, member)))
-            .allMatch(missing.nodes::contains);
+        && missing.nodes.containsAll(listedBookies());
   }
 
   /** For a frame that fails its checksum on every bookie that has it. */

@@ -19,6 +19,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.cluster.DemotionRecords;
 import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 
@@ -34,12 +35,19 @@ public final class DemotionWatch {
   private final String self;
   private final TimedServers servers;
   private final ZooKeeperSession zooKeeper;
+  private final LedgerClient ledgers;
   private final Set<String> needed;
   private volatile Demotions inForce = Demotions.NONE;
   private volatile long readNanos;
   private volatile boolean leaving;
 
-  public DemotionWatch(Scope scope, Config config, NodeConfig self, ZooKeeperSession zooKeeper) {
+  public DemotionWatch(
+      Scope scope,
+      Config config,
+      NodeConfig self,
+      ZooKeeperSession zooKeeper,
+      LedgerClient ledgers) {
+    this.ledgers = ledgers;
     this.config = config;
     this.self = self.name();
     this.zooKeeper = zooKeeper;
@@ -121,7 +129,7 @@ public final class DemotionWatch {
         if (inForce.servers().contains(name)) {
           timers
               .computeIfAbsent(
-                  name, unused -> scope.own(new ServerTimer(name, servers.named(name))))
+                  name, unused -> scope.own(new ServerTimer(name, servers.named(name, ledgers))))
               .responseTime()
               .ifPresent(time -> times.put(name, time));
         } else if (timers.containsKey(name)) {

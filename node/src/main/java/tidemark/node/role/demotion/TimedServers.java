@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.election.Candidate;
@@ -28,6 +30,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.io.cluster.ElectionId;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.NodeLink;
+import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.source.Source;
 
 /** The servers that roles need, by the names that the status gives them, and how each is asked. */
@@ -36,6 +39,7 @@ final class TimedServers {
   static final String QUEUES = "the queues";
   private static final String NODE = "node ";
   private static final int CONNECT_MILLIS = 1000;
+  private static final int LINGER_SECONDS = 1;
 
   /** More than one packet each way, since a link may lose only the large ones. */
   private static final String ECHO = "x".repeat(8 << 10);
@@ -66,8 +70,8 @@ final class TimedServers {
       servers.put(node(gate.name()), scope -> heartbeat(NodeLink.connect(scope, config, gate)));
     }
     gates = config.membersWith(NodeConfig.Role.GATE).stream().map(NodeConfig::name).toList();
-    servers.put(QUEUES, scope -> () -> reachMost(config.membersWith(NodeConfig.Role.QUEUE)));
-    Set<String> ofCapture = Set.copyOf(servers.keySet());
+    Set<String> ofCapture = new HashSet<>(servers.keySet());
+    ofCapture.add(QUEUES);
     for (int partition = 0; partition < config.captures(); partition++) {
       addGroup(
           NodeConfig.Role.CAPTURE,
@@ -134,7 +138,7 @@ final class TimedServers {
     if (onlyApplyNodes.contains(node) && gates.size() > 1) {
       gates.forEach(gate -> names.add(node(gate)));
     }
-    names.retainAll(servers.keySet());
+    names.removeIf(name -> !servers.containsKey(name) && !name.equals(QUEUES));
     return names;
   }
 
@@ -181,8 +185,10 @@ final class TimedServers {
         .toList();
   }
 
-  Server named(String name) {
-    return servers.get(name);
+  Server named(String name, LedgerClient ledgers) {
+    return name.equals(QUEUES)
+        ? scope -> () -> reachMost(ledgers.bookieAddresses())
+        : servers.get(name);
   }
 
   private String add(String name, DatabaseUri uri) {
@@ -200,19 +206,35 @@ final class TimedServers {
     }
   }
 
-  private static void reachMost(List<NodeConfig> bookies) throws IOException {
+  private static void reachMost(List<HostAndPort> bookies) throws IOException {
     int unreached = 0;
-    for (NodeConfig bookie : bookies) {
-      HostAndPort address = HostAndPort.fromString(bookie.queueAddress());
-      try (Socket probe = new Socket()) {
-        probe.connect(
-            new InetSocketAddress(address.getHost(), address.getPortOrDefault(bookie.queuePort())),
-            CONNECT_MILLIS);
+    for (HostAndPort bookie : bookies) {
+      try {
+        deliverEcho(bookie);
       } catch (IOException e) {
         if (2 * ++unreached >= bookies.size()) {
           throw e;
         }
       }
+    }
+  }
+
+  /**
+   * Sends a request that lacks its last byte, and so needs no TLS and no time of a busy bookie. The
+   * socket lingers until the other kernel has acknowledged it all.
+   */
+  private static void deliverEcho(HostAndPort bookie) throws IOException {
+    long sentNanos;
+    try (Socket probe = new Socket()) {
+      probe.setSoLinger(true, LINGER_SECONDS);
+      probe.connect(new InetSocketAddress(bookie.getHost(), bookie.getPort()), CONNECT_MILLIS);
+      probe
+          .getOutputStream()
+          .write(ByteBuffer.allocate(4 + ECHO.length()).putInt(ECHO.length() + 1).array());
+      sentNanos = System.nanoTime();
+    }
+    if (System.nanoTime() - sentNanos > TimeUnit.SECONDS.toNanos(LINGER_SECONDS) * 9 / 10) {
+      throw new IOException(bookie + " accepts a connection, but no data");
     }
   }
 

@@ -134,6 +134,20 @@ EXCEPTION WHEN OTHERS THEN
   RETURN false;
 END $$;
 
+-- PostgreSQL lets superusers past the database's connection limit, and each would keep a connection to the copies.
+-- So only the oldest sessions may read, and Tidemark's own, for which ReaderLimit leaves room.
+CREATE FUNCTION tidemark.require_room(sessions int) RETURNS void LANGUAGE plpgsql STABLE SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT current_setting('application_name') ^@ 'tidemark ' AND sessions <= (
+    SELECT count(*) FROM pg_stat_get_activity(NULL) other, pg_stat_get_activity(pg_backend_pid()) own
+    WHERE other.datid = own.datid AND other.backend_type = 'client backend' AND other.backend_start < own.backend_start) THEN
+    RAISE 'too many connections for database "%"', current_database() USING ERRCODE = '53300',
+      DETAIL = 'Each session on a head keeps a connection to the copies, so its connection limit binds superusers too.',
+      HINT = 'Use fewer sessions, or raise max_connections on the copies.';
+  END IF;
+END $$;
+
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
   -- Nothing says when the snapshot was taken, only that it was before now. So its lease must still be running.
@@ -146,6 +160,8 @@ BEGIN
       DETAIL = 'The head would take a null element in a shard''s answer for the text NULL.',
       HINT = 'Run SET array_nulls = on.';
   END IF;
+  PERFORM tidemark.require_room(datconnlimit) FROM pg_catalog.pg_database
+  WHERE datname = current_database() AND datconnlimit > 0 AND datconnlimit < pg_stat_get_db_numbackends(oid);
   PERFORM tidemark.require_followed(above, below) FROM tidemark.unfollowed;
   PERFORM tidemark.admit_role(name) FROM tidemark.doubtful_role;
   PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;
@@ -369,4 +385,4 @@ GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.guard_planning, tidemark.scan
   tidemark.readable_planning, tidemark.lsn, tidemark.floor, tidemark.is_long_transaction, tidemark.refuse_newer_plan,
   tidemark.matches_lsn, tidemark.matches_lsn_planning, tidemark.consistent_lsn, tidemark.uptime, tidemark.permitted,
   tidemark.permitted_planning, tidemark.has_trusted_owner, tidemark.disable_async_append,
-  tidemark.is_vouched_for TO PUBLIC;
+  tidemark.is_vouched_for, tidemark.require_room TO PUBLIC;
