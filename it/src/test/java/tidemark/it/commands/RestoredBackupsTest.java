@@ -103,6 +103,8 @@ class RestoredBackupsTest {
         assertThat(source.rows(SLOTS + " AND NOT active")).containsExactly(slot);
 
         second.run().kill();
+        assertThat(finish(second.cluster().command("destroy", "--yes"), 1)).contains(refusal);
+        assertThat(source.rows(SLOTS)).containsExactly(slot);
         String entry = "moved-replica:" + second.cluster().config().replica().location();
         assertThat(second.run().log()).contains(entry);
         second.cluster().set("accept", "[\"%s\"]".formatted(entry));

@@ -227,6 +227,52 @@ class WayBackTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void typesThatNoTableUsesAnyMoreAndARenamedSchemaPublicAreNoObstacles() {
+    try (Drill drill =
+        new Drill(Postgres.Version.OLDEST, Postgres.Version.OLDEST, Postgres.Version.OLDEST)) {
+      String columns = "(hours legacy.span, state legacy.state, code legacy.code)";
+      drill
+          .first()
+          .execute(
+              "ALTER SCHEMA public RENAME TO legacy; CREATE SCHEMA public AUTHORIZATION keeper");
+      drill.follow(
+          """
+          CREATE TYPE legacy.span AS RANGE (subtype = time); CREATE TYPE legacy.state AS ENUM ('open');
+          CREATE DOMAIN legacy.code AS int; CREATE TABLE before %s;
+          CREATE FUNCTION shown(legacy.state) RETURNS text RETURN $1::text;
+          CREATE TYPE legacy.kind AS ENUM ('loan'); CREATE TABLE kinds AS SELECT 'loan'::legacy.kind;
+          CREATE SCHEMA kit; CREATE DOMAIN kit.amount AS int; CREATE TABLE amounts (n kit.amount);
+          CREATE TABLE emptied (id int NOT NULL); CREATE TABLE rows (beat beats)
+          """
+              .formatted(columns),
+          cluster -> cluster.accept("type:public.beats"));
+      drill.first().execute("DROP TABLE before, rows, amounts; DROP SCHEMA kit CASCADE");
+      if (Postgres.Version.OLDEST.major() == 15) {
+        drill
+            .first()
+            .execute("CREATE RULE \"_RETURN\" AS ON SELECT TO emptied DO INSTEAD SELECT 1 AS id");
+      }
+
+      drill.switchOver();
+      assertThat(answer(drill.second(), "keeper", "CREATE SCHEMA kit")).isEmpty();
+      assertThat(
+              answer(
+                  drill.second(),
+                  "keeper",
+                  "CREATE TABLE after %s; INSERT INTO after VALUES ('empty', 'open', 7)"
+                      .formatted(columns)))
+          .isEmpty();
+
+      for (Database site : List.of(drill.first(), drill.third())) {
+        awaitFollowing(site, drill.second());
+        assertThat(answer(site, "keeper", "SELECT shown(state) || kind FROM after, kinds"))
+            .isEqualTo("openloan");
+      }
+    }
+  }
+
   private static String[] refusedAtFirst(Drill drill) {
     return PlannedPromotions.acceptance(finish(drill.beginSwitchover("--dry-run"), 1))
         .toArray(String[]::new);

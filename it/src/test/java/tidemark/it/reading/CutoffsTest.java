@@ -21,6 +21,7 @@ import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
@@ -167,6 +168,35 @@ class CutoffsTest {
         assertThat(answer(reader, asOf("large") + BOOKS)).isEqualTo("55000");
       }
       awaitUndo(running, 0);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theCommandNamesNoCommitThatLacksATableInItsResync() throws SQLException {
+    try (Replication replication =
+        Replication.of("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1)")) {
+      replication.catchUp();
+      replication.run().pause();
+      replication.source().execute("ALTER TABLE loans ALTER id TYPE int8 USING id + 1");
+      replication.source().execute("SELECT tidemark_cutoff.create('inside')");
+      ChildProcess command;
+      try (OpenTransaction writer =
+          OpenTransaction.on(replication.source(), "UPDATE loans SET id = id + 1")) {
+        replication.run().resume();
+        command = replication.cluster().command("cutoff", "create", "eod");
+        eventually(
+            () -> assertThat(command.log()).containsAnyOf("waiting for a resync", "Created"));
+        writer.execute("COMMIT");
+      }
+      finish(command, 0);
+
+      try (Connection reader = replication.replica().connectAsReader()) {
+        assertThat(answer(reader, asOf("eod") + "TABLE loans")).isEqualTo("3");
+      }
+      assertThat(finish(replication.cluster().command("cutoff", "list"), 0))
+          .containsOnlyOnce("has neither their rows nor an export of them: public.loans")
+          .doesNotContain("except in an export");
     }
   }
 

@@ -7,6 +7,7 @@ import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.load.TypeBuilder;
 import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.tag.TaggedRows;
@@ -42,6 +43,7 @@ record FormerReplica(Workspace workspace, Reversal reversal) {
       }
     }
     session.execute(TaggedRows.FORGET_ALL);
+    session.execute(TypeBuilder.noteLeftBehind(reversal.before(), reversal.setup().catalog()));
 
     session.execute("BEGIN");
     String heirs = Sql.literal(Json.write(reversal.heirs().byOldId()));

@@ -21,7 +21,7 @@ import tidemark.node.io.replica.view.FreedNames;
  * are kept, since users' own tables and views may depend on them. Types that users have created are
  * not touched.
  */
-final class TypeBuilder {
+public final class TypeBuilder {
   /** To run once the copy's catalog is stored, which then accounts for all the types. */
   static final String FINISH = "DELETE FROM tidemark_data.uncatalogued_type";
 
@@ -89,6 +89,18 @@ final class TypeBuilder {
     }
     return (type.own() ? FreedNames.yieldingTo(type) + noteUncatalogued(type) : "")
         + type.statement();
+  }
+
+  /**
+   * For a copy whose catalog is replaced before a sync. That sync then retires the types which only
+   * the earlier catalog has, and does not take them for users' own.
+   */
+  public static String noteLeftBehind(Catalog earlier, Catalog next) {
+    Set<String> staying = next.types().stream().map(TypeBuilder::key).collect(Collectors.toSet());
+    return earlier.types().stream()
+        .filter(type -> type.own() && !staying.contains(key(type)))
+        .map(TypeBuilder::noteUncatalogued)
+        .collect(Collectors.joining());
   }
 
   static String noteUncatalogued(UserType type) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +44,9 @@ import tidemark.node.status.TextTable;
 final class CutoffCommand {
   private static final String INVALID_PARAMETER = "22023";
 
+  /** Of commits to name, if each falls into a resync. */
+  private static final int ATTEMPTS = 3;
+
   private record Result(List<CutoffListing.Entry> cutoffs, List<String> pendingSites) {}
 
   /** The bounds of a commit's LSN. */
@@ -68,7 +72,8 @@ final class CutoffCommand {
     private List<String> await(Config config, Commit commit) throws Exception {
       return noWait
           ? config.sites().stream().map(Site::name).toList()
-          : SiteWait.pending(config.sites(), () -> replicator.findAgain(config), commit.upTo());
+          : SiteWait.pendingAfterResyncs(
+              config.sites(), () -> replicator.findAgain(config), commit.upTo());
     }
 
     private int report(String done, Result result) {
@@ -99,19 +104,58 @@ final class CutoffCommand {
     if (KeptCutoffs.onAllSites(config).names().contains(change.name)) {
       throw alreadyExists(change.name, "");
     }
+    List<CutoffListing.Entry> made = make(change, config, keep);
+    for (int attempt = 1; !change.noWait; attempt++) {
+      List<ChangedTables.Closed> closed = closedAt(config, made);
+      String names =
+          StatusText.printable(
+              closed.stream().map(ChangedTables.Closed::name).collect(Collectors.joining(", ")));
+      if (closed.stream().allMatch(ChangedTables.Closed::needsOperator)) {
+        if (!closed.isEmpty()) {
+          System.err.println("WARNING: the cut-off lacks the closed tables " + names);
+        }
+        break;
+      } else if (attempt == ATTEMPTS) {
+        throw new ProblemException(
+            "cut-off \"%s\" lacks %s".formatted(change.name, names),
+            "A table was being resynced at each of %d commits.".formatted(ATTEMPTS),
+            "Drop it, and create it again once \"tidemark wait --whole\" has returned.");
+      }
+      System.err.println("That commit lacks " + names + ". Naming one after the resync.");
+      SiteWait.awaitResyncs(config.sites(), () -> change.replicator.findAgain(config));
+      change.await(config, announce(config, change.name, Optional.empty()));
+      made = make(change, config, keep);
+    }
+    List<String> pending = new ArrayList<>(config.sites().stream().map(Site::name).toList());
+    made.forEach(each -> pending.remove(each.site()));
+    String at = made.isEmpty() ? "" : " at " + made.get(0).lsn();
+    return change.report("Created cut-off " + change.name + at, new Result(made, pending));
+  }
+
+  /** Returns the cut-off as each site that has reached it lists it. */
+  private static List<CutoffListing.Entry> make(Change change, Config config, Duration keep)
+      throws Exception {
     Commit commit = announce(config, change.name, Optional.of(keep));
     change.await(config, commit);
-
     List<CutoffListing.Entry> made = CutoffListing.of(config.sites()).readable(change.name);
     if (made.stream().anyMatch(each -> commit.above().covers(Lsn.parse(each.lsn())))) {
       throw alreadyExists(
           change.name,
           "It stays where it was. The new commit is listed as " + change.name + "@LSN.");
     }
-    List<String> pending = new ArrayList<>(config.sites().stream().map(Site::name).toList());
-    made.forEach(each -> pending.remove(each.site()));
-    String at = made.isEmpty() ? "" : " at " + made.get(0).lsn();
-    return change.report("Created cut-off " + change.name + at, new Result(made, pending));
+    return made;
+  }
+
+  private static List<ChangedTables.Closed> closedAt(
+      Config config, List<CutoffListing.Entry> made) {
+    return made.stream()
+        .flatMap(
+            cutoff ->
+                ChangedTables.of(config.site(cutoff.site())).stream()
+                    .filter(each -> each.lsn().equals(cutoff.lsn())))
+        .flatMap(each -> each.closed().stream())
+        .distinct()
+        .toList();
   }
 
   @Command(name = "drop", description = "Drop a cut-off on every site, and free its disk.")
@@ -160,9 +204,12 @@ final class CutoffCommand {
       }
       table.lines().forEach(System.out::println);
       for (ChangedTables each : changed) {
-        System.out.printf(
+        printTables(
             "Changed since %s, so site %s may refuse them there, except in an export: %s%n",
-            each.lsn(), each.site(), StatusText.printable(String.join(", ", each.tables())));
+            each, each.tables());
+        printTables(
+            "Closed at %s, so site %s has neither their rows nor an export of them: %s%n",
+            each, each.closed().stream().map(ChangedTables.Closed::name).toList());
       }
       System.out.println(
           "Each copy keeps up to " + Quantity.showBytes(cap) + " (apply.cutoff-cap).");
@@ -173,6 +220,13 @@ final class CutoffCommand {
       throw new ProblemException(listing.problems());
     }
     return 0;
+  }
+
+  private static void printTables(String format, ChangedTables cutoff, List<String> names) {
+    if (!names.isEmpty()) {
+      System.out.printf(
+          format, cutoff.lsn(), cutoff.site(), StatusText.printable(String.join(", ", names)));
+    }
   }
 
   private static ProblemException alreadyExists(String name, String detail) {

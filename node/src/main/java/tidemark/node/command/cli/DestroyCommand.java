@@ -25,10 +25,13 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.ClonedReplicaCheck;
 import tidemark.node.bootstrap.setup.ExistingPathCheck;
 import tidemark.node.command.switchover.SwitchoverRemains;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCleanup;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -84,6 +87,9 @@ final class DestroyCommand implements Callable<Integer> {
     if (!config.members().isEmpty() && StatusClient.ask(config).isPresent()) {
       throw new ProblemException("Tidemark is running", "", "Stop it first.");
     }
+    if (source.isEmpty()) {
+      refuseRestoredBackup(config);
+    }
     try (Scope scope = new Scope()) {
       destroy(scope, config, known);
       return 0;
@@ -92,6 +98,19 @@ final class DestroyCommand implements Callable<Integer> {
       String gone = " If the source is gone for good, just delete the data directories.";
       throw new ProblemException(
           cause.message(), cause.detail(), cause.hint() + (Database.isUnavailable(e) ? gone : ""));
+    }
+  }
+
+  /** A backup of the replica names the original's slot and queues. */
+  private static void refuseRestoredBackup(Config config) {
+    try (Scope scope = new Scope()) {
+      Session first = Database.replica(config.replica()).open(scope, "destroy");
+      if (!PromotedCheck.isPromoted(first)) {
+        new ClonedReplicaCheck(config, Source.of(config))
+            .checkUnlessFed(new Installation(first).ofAnyFormat());
+      }
+    } catch (SQLException e) {
+      // A replica that does not answer has named no replicator either.
     }
   }
 

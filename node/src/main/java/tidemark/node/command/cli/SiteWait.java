@@ -22,6 +22,7 @@ import tidemark.node.status.Wholeness;
 /** Waits until the readers of every site see a resync, for as long as that site makes progress. */
 final class SiteWait {
   private static final Duration LOOK = Duration.ofSeconds(3);
+  private static final long POLL_MILLIS = 250;
   private static final int LOOKS_WITHOUT_PROGRESS = 3;
   private static final Set<Status.State> MOVING =
       Set.of(Status.State.FOLLOWING, Status.State.DEGRADED, Status.State.BEHIND);
@@ -89,6 +90,45 @@ final class SiteWait {
     return pending;
   }
 
+  /** Like {@link #pending}, but a site that waits for a resync does not count as standing still. */
+  static List<String> pendingAfterResyncs(
+      List<Site> sites, Supplier<Optional<Config>> replicator, Lsn lsn) throws Exception {
+    List<String> pending = pending(sites, replicator, lsn);
+    while (!pending.isEmpty() && awaitResyncs(sites, replicator)) {
+      pending = pending(sites, replicator, lsn);
+    }
+    return pending;
+  }
+
+  /** Waits while a site has a closed table that opens by itself. Returns whether one had. */
+  static boolean awaitResyncs(List<Site> sites, Supplier<Optional<Config>> replicator)
+      throws InterruptedException {
+    boolean hasWaited = false;
+    for (Site site : sites) {
+      while (statusOf(site, replicator.get()).filter(SiteWait::isResyncing).isPresent()) {
+        if (!hasWaited) {
+          System.err.println("waiting for a resync; see \"tidemark status\"");
+        }
+        hasWaited = true;
+        Thread.sleep(POLL_MILLIS);
+      }
+    }
+    return hasWaited;
+  }
+
+  /** Not if anything else holds the site, since the resync would then never arrive. */
+  private static boolean isResyncing(Status.Site site) {
+    if (site.closed() == null) {
+      return false;
+    }
+    List<ClosedTables.Table> tables = site.closed().tables();
+    return !tables.stream().allMatch(ClosedTables.Table::needsOperator)
+        && (MOVING.contains(site.state())
+            || (site.waitingFor() != null
+                && site.waitingFor().cause() == Status.Cause.CLOSED_TABLE
+                && tables.stream().noneMatch(each -> each.awaited() && each.needsOperator())));
+  }
+
   /** What follows "Done". */
   static String exception(List<String> pending) {
     return pending.isEmpty()
@@ -98,10 +138,12 @@ final class SiteWait {
 
   private static Status.State stateOf(Site site, Optional<Config> config)
       throws InterruptedException {
+    return statusOf(site, config).map(Status.Site::state).orElse(Status.State.DOWN);
+  }
+
+  private static Optional<Status.Site> statusOf(Site site, Optional<Config> config)
+      throws InterruptedException {
     Optional<Status> status = config.isEmpty() ? Optional.empty() : StatusClient.ask(config.get());
-    return status
-        .flatMap(all -> all.site(site.name()))
-        .map(Status.Site::state)
-        .orElse(Status.State.DOWN);
+    return status.flatMap(all -> all.site(site.name()));
   }
 }

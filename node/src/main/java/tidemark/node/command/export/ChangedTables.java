@@ -5,11 +5,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.Site;
@@ -19,8 +20,16 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.collect.SchemaAtLsn;
 import tidemark.node.io.replica.cutoff.CutoffTable;
 
-/** The tables of a cut-off that have been altered, rewritten or dropped since, on one site. */
-public record ChangedTables(String site, String lsn, List<String> tables) {
+/**
+ * The tables that one site does not simply show at a cut-off.
+ *
+ * @param tables those that have been altered, rewritten or dropped since, which an export still has
+ * @param closed those that were closed at that commit, whose rows of that time no replica has
+ */
+public record ChangedTables(String site, String lsn, List<String> tables, List<Closed> closed) {
+  /** One that needs no operator was being resynced. */
+  public record Closed(String name, boolean needsOperator) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(ChangedTables.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -40,16 +49,20 @@ public record ChangedTables(String site, String lsn, List<String> tables) {
   private static List<ChangedTables> on(Site site, Session copy) throws SQLException {
     List<ChangedTables> all = new ArrayList<>();
     for (Map.Entry<Lsn, Set<Integer>> each : new CutoffTable(copy).changedSinceEach().entrySet()) {
-      Optional<SchemaAtLsn> schema =
-          each.getValue().isEmpty() ? Optional.empty() : SchemaAtLsn.on(copy, each.getKey());
-      List<String> names =
-          schema.stream()
-              .flatMap(then -> then.catalog().tables().stream())
-              .filter(table -> each.getValue().contains(table.id()))
-              .map(Table::qualifiedName)
-              .toList();
-      if (!names.isEmpty()) {
-        all.add(new ChangedTables(site.name(), each.getKey().toString(), names));
+      Catalog then =
+          SchemaAtLsn.on(copy, each.getKey()).map(SchemaAtLsn::catalog).orElse(Catalog.EMPTY);
+      List<String> changed = new ArrayList<>();
+      List<Closed> closed = new ArrayList<>();
+      for (Table table : then.tables()) {
+        ClosureReason closure = then.closed().get(table.id());
+        if (closure != null) {
+          closed.add(new Closed(table.qualifiedName(), closure.cause().needsOperator()));
+        } else if (each.getValue().contains(table.id())) {
+          changed.add(table.qualifiedName());
+        }
+      }
+      if (!changed.isEmpty() || !closed.isEmpty()) {
+        all.add(new ChangedTables(site.name(), each.getKey().toString(), changed, closed));
       }
     }
     return all;

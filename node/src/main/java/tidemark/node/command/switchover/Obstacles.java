@@ -168,7 +168,7 @@ record Obstacles(Config config, Site site) {
             .map(Table::qualifiedName)
             .collect(Collectors.toCollection(ArrayList::new));
     catalog.types().stream()
-        .filter(type -> !type.keptAsText().isEmpty())
+        .filter(type -> type.own() && !type.keptAsText().isEmpty())
         .forEach(type -> asText.add(type.name()));
     if (!asText.isEmpty()) {
       problems.add(

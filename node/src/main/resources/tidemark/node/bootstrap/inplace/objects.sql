@@ -14,4 +14,5 @@ FROM (
   UNION ALL SELECT tableoid, oid FROM pg_extension
   UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE NOT oid = ANY ({ours})) objects(class, id),
   pg_identify_object(class, id, 0)
-WHERE id >= 16384 OR id = to_regnamespace('public')
+-- The schema that began as "public" keeps its OID under any name.
+WHERE id >= 16384 OR (class, id) = ('pg_namespace'::regclass, 2200)

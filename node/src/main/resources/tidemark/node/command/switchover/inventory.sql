@@ -13,7 +13,7 @@ WITH relation AS MATERIALIZED (
   FROM relation
   UNION ALL
   SELECT NULL, NULL, name, format('column %I', attname),
-    (format_type(atttypid, atttypmod), attcollation::regcollation, attnotnull, atthasdef, attgenerated,
+    (format_type(atttypid, atttypmod), attcollation::regcollation, attnotnull AND relkind <> 'v', atthasdef, attgenerated,
       CASE WHEN NOT relispartition THEN attidentity END)::text, attacl
   FROM relation JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND NOT attisdropped AND relkind <> 'S'
   UNION ALL

@@ -549,7 +549,7 @@ WITH locked AS MATERIALIZED (
     FROM rel r JOIN pg_policy p ON polrelid = r.oid)
     described(class, oid, part, owner, word, name)
     ON (classoid, objoid, objsubid) = (class, described.oid, part)
-  WHERE description <> 'standard public schema' OR objoid >= 16384
+  WHERE (word, name, description) <> ('SCHEMA', 'public', 'standard public schema')
   UNION ALL
   SELECT 'OPERATOR_PATH', owner, 0, 'the operators of ' || name, string_agg(DISTINCT schema, ', ')
   FROM (

@@ -114,25 +114,13 @@ final class ReplicaRemains {
             .formatted(Sql.literal(Json.write(lasting))));
   }
 
-  /**
-   * Those that were made for the source's tables, and that the source has dropped, if they are
-   * empty.
-   */
-  private void dropFormerSchemas() throws SQLException {
-    for (String schema :
-        session.texts(
-            "SELECT DISTINCT quote_ident(nspname) FROM tidemark_data.view_schema JOIN pg_namespace"
-                + " n ON n.oid = schema WHERE nspname = name AND nspname <> ALL (?::name[]) AND"
-                + " nspname <> 'public' AND pg_get_userbyid(nspowner) = current_user",
-            (Object) schemas.values().toArray(String[]::new))) {
-      steps.add(
-          ConversionPhase.CONVERT,
-          "the removal of schema " + schema,
-          "DO "
-              + Sql.literal(
-                  "BEGIN DROP SCHEMA IF EXISTS %s; EXCEPTION WHEN dependent_objects_still_exist THEN END"
-                      .formatted(schema)));
-    }
+  private void dropFormerSchemas() {
+    String drop =
+        Sql.template(
+            getClass(),
+            "drop-former-schemas.sql",
+            Map.of("lasting", Sql.literal(Json.write(List.copyOf(schemas.values())))));
+    steps.add(ConversionPhase.CONVERT, "the removal of dropped schemas", "DO " + Sql.literal(drop));
   }
 
   /**
