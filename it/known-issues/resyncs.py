@@ -1,5 +1,5 @@
 """Open bugs of resyncs."""
-from runner import *
+from cluster import *
 
 
 @expected_to_fail("a-cutoff-in-a-transaction-lacks-a-table-in-its-resync", fails_with="the cut-off gives 55000")

@@ -7,6 +7,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Kind | Bug |
 |---|---|
 | Lost data | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
+| Lost data | [`tidemark_cutoff.create()` lacks a table that is being resynced](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) |
 | Wrong answer | [A changed type shows at a cut-off where no guard sees its use](a-new-label-shows-at-a-cutoff-without-a-guard.md) |
 | Wrong answer | [A closed server answers by its old views and functions, if they read no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
@@ -191,6 +192,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
 | Lost data | [With a spare copy, a waiting site was promoted without its closed table after `resync --all`](spare-that-a-resync-left-behind-hid-the-whole-state.md) |
 | Lost data | [`cutoff create` moved an existing cut-off](cutoff-create-moved-a-name.md) |
+| Lost data | [`cutoff create` named a commit at which a table was being resynced](cutoff-create-named-a-commit-inside-a-resync.md) |
 | Lost data | [`destroy` erased another replicator's queues](destroy-erased-another-replicators-queues.md) |
 | Lost data | [`promote --replica` asked no other copies while one was being filled anew](a-promotion-during-a-refill-asks-no-other-copies.md) |
 | Lost data | [`promote --replica` promoted a replaced head below what readers had seen, and did not say so](a-replaced-head-was-promoted-without-a-warning.md) |
@@ -265,6 +267,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A promotion computed indexes, partition keys and materialized views in UTC](a-promotion-computed-in-utc.md) |
 | Wrong answer | [A promotion could bring a table in a requested resync forward across DDL that no trigger had reported](promotion-restored-a-table-across-unreported-ddl.md) |
 | Wrong answer | [A promotion from PostgreSQL 18 made a generated column a plain one](a-promotion-made-a-generated-column-a-plain-one.md) |
+| Wrong answer | [A promotion kept a dropped schema that had held only types or routines](a-promotion-kept-the-schema-of-a-dropped-type.md) |
 | Wrong answer | [A promotion made a domain's `NOT NULL` a check](a-promotion-made-a-domains-not-null-a-check.md) |
 | Wrong answer | [A promotion made a virtual column its table's last](promotion-moved-a-virtual-column-last.md) |
 | Wrong answer | [A promotion missed a `setval` of the source's last second](promotion-misses-a-setval-of-the-last-second.md) |
@@ -300,6 +303,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A server's new disk forgot the apply nodes that may reopen its old one](new-disk-forgot-who-may-reopen-the-old-one.md) |
 | Wrong answer | [A single server denied a table before its drop was published](table-was-denied-before-its-drop-was-published.md) |
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
+| Wrong answer | [A site that was restored to its time as the primary answered, and took writes](a-restored-former-primary-took-writes.md) |
 | Wrong answer | [A site went back when a lost copy was taken out of the file](site-went-back-when-a-lost-copy-was-taken-out.md) |
 | Wrong answer | [A snapshot from before an upgrade had a null LSN](a-snapshot-from-before-an-upgrade-had-no-lsn.md) |
 | Wrong answer | [A source that went back beneath its sessions was followed](a-source-that-went-back-beneath-its-sessions-was-followed.md) |
@@ -644,6 +648,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A replica from a backup waited for an operator if the data directory was lost and the source had restarted](old-replica-without-a-directory-needs-an-operator-after-a-restart-of-the-source.md) |
 | Stop | [A replica from a backup waited for an operator if the data directory was lost too](an-old-replica-without-a-directory-waited-for-an-operator.md) |
 | Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
+| Stop | [A replica's backup from before a drill was not rebuilt](a-backup-from-before-a-drill-was-not-rebuilt.md) |
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
 | Stop | [A restored head could not redefine a view whose column asks for the default collation](a-restored-head-could-not-redefine-a-view.md) |
 | Stop | [A role in another encoding stopped capture](a-role-in-another-encoding-stopped-capture.md) |
@@ -670,12 +675,14 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A switchover from 18 to an older release failed at another site's generated column](convert-failed-at-another-sites-generated-column.md) |
 | Stop | [A table stayed closed if only a virtual column named a user's collation](a-virtual-columns-collation-is-not-followed.md) |
 | Stop | [A table that closed during a sync kept the whole site closed](a-table-that-closed-during-a-sync-closed-the-site.md) |
+| Stop | [A table that had become a view stopped a switchover behind the fence](a-table-that-became-a-view-stopped-a-switchover.md) |
 | Stop | [A table that its refills kept locked was never resynced](a-table-that-its-refills-kept-locked-was-never-resynced.md) |
 | Stop | [A table that was dropped during the checks crashed `promote`](a-table-dropped-during-the-checks-crashed-promote.md) |
 | Stop | [A table that was often truncated was never resynced](a-table-that-was-often-truncated-was-never-resynced.md) |
 | Stop | [A table whose key's index had another collation than its column stayed closed](key-with-another-collation-stays-closed.md) |
 | Stop | [A table with a virtual column stayed closed if its key had another equality than its column](key-with-its-own-equality-beside-a-virtual-column.md) |
 | Stop | [A transaction with very many savepoints made capture start over for ever](many-savepoints-make-capture-start-over.md) |
+| Stop | [A type that no table used any more stopped a switchover, or closed a later table](an-unused-type-stopped-a-switchover-or-a-later-table.md) |
 | Stop | [A type that was made anew and looked unchanged closed its tables for good](a-type-that-came-back-closed-its-tables-for-good.md) |
 | Stop | [A user who took two names held up the whole site](a-second-name-held-up-the-site.md) |
 | Stop | [A user's `REFRESH MATERIALIZED VIEW` was taken for a restore](a-refresh-was-taken-for-a-restore.md) |
@@ -691,6 +698,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [After a restore with `--no-acl`, no ordinary role could read](a-restore-without-privileges-locked-readers-out.md) |
 | Stop | [After a restore, users' objects lost the carried types and functions](a-restore-took-a-type-from-a-users-table.md) |
 | Stop | [After a spare copy was rebuilt from the source, the gate could discard the intact copies of all shards](rebuilt-spare-copy-makes-the-gate-discard-intact-ones.md) |
+| Stop | [After a switchover, a renamed schema `public` closed the tables that use its types](a-renamed-schema-public-closed-tables-after-a-switchover.md) |
 | Stop | [After an ordinary failover, `promote --replica` refused the only head left](the-only-head-left-was-refused-as-replaced.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
 | Stop | [After new queues, in-step mode held a shard at an earlier capture's time for ever](in-step-mode-held-a-shard-at-an-earlier-captures-time.md) |
@@ -757,6 +765,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [The rows of a large transaction refused ordinary roles](rows-of-a-large-transaction-refused-ordinary-roles.md) |
 | Stop | [The word "execute" in a comment kept a promoted table closed, after a clean dry run](a-word-in-a-comment-kept-a-promoted-table-closed.md) |
 | Stop | [Two captures at once could lower a note on the source](two-captures-could-lower-a-note.md) |
+| Stop | [Two of three nodes did not come back from an upgrade](two-of-three-nodes-waited-after-an-upgrade.md) |
 | Stop | [Under a pause, nothing recovered from a lost slot and lost queues](a-pause-refused-the-only-way-out.md) |
 | Stop | [Unrelated `CREATE TYPE`s kept a resync or first sync from ending](unrelated-enums-void-a-resync.md) |
 | Stop | [Values that compress well crashed a throttled capture](values-that-compress-well-crashed-a-throttled-capture.md) |
@@ -771,6 +780,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [With a second site, *convert* failed for good if a new OID equalled an old one](convert-failed-where-an-old-oid-met-a-new-one.md) |
 | Stop | [Without a gate, a head whose disk was from before its last restart stayed closed](head-from-an-earlier-epoch-stays-closed.md) |
 | Stop | [`destroy` in a clone of the source dropped the slot of the original](destroy-in-a-clone-dropped-the-originals-slot.md) |
+| Stop | [`destroy` with a restored backup of the replica dropped the original's slot](destroy-on-a-restored-backup-dropped-the-originals-slot.md) |
 | Stop | [`promote --source-lost --replica` read another release's layout](promotion-read-another-layout.md) |
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
 | Stop | [`promote --source-lost` gave up on nodes that were still starting](promotion-gave-up-on-nodes-that-were-starting.md) |

@@ -8,8 +8,8 @@ Fixed. Status.
 
 **Cause.** `require-trusted.sql` takes schema `public` from the database's owner, and tried to lock its row even when that had been done. `verify` runs it in a read-only transaction.
 
-**Fix.** A read-only transaction takes nothing over, and only checks. That alone left the index unread, since the owner may create a closer `=` in `public`. So `verify` gives the operator's signature where the column has exactly its type.
+**Fix.** A read-only transaction takes nothing over, and only checks. That alone left the index unread, since the owner may create a closer `=` in `public`. So `verify` casts the key to the operator's type, and gives that signature. At first it did so only where the column had exactly that type. An independent test then found that a domain or an expression still made it exit with 1.
 
-**Cost.** An index on an expression or a domain of such a type is listed under "Not checked in full" while another role may create in that schema.
+**Cost.** None.
 
 **Test.** `UnusualTablesTest.theFirstEnumArrivesInADatabaseThatAnOrdinaryRoleOwns`.

@@ -101,7 +101,13 @@ class UnusualTablesTest {
       replication.assertSameAfter(
           "CREATE EXTENSION citext; CREATE TABLE customers (id int PRIMARY KEY, mail citext"
               + " UNIQUE)",
+          "CREATE DOMAIN email AS citext; CREATE TABLE contacts (mail email PRIMARY KEY, name text)",
+          "CREATE INDEX ON contacts ((name::citext)); INSERT INTO contacts VALUES ('Ann', 'Ann')",
           "INSERT INTO customers VALUES (1, 'Ann')");
+      replication.awaitRows(
+          replica,
+          "SELECT count(*) > 0 FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) ~ 'name[)]::'",
+          "t");
       replication.awaitRows(
           replica,
           "SELECT count(*) > 0 FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) ~"

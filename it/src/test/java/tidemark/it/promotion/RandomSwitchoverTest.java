@@ -38,6 +38,9 @@ import tidemark.lab.rig.Wait;
 class RandomSwitchoverTest {
   private static final int STATEMENTS = 120;
 
+  private static final List<String> STEPS =
+      List.of("prepare", "drain", "seal", "start stream", "open writes", "convert", "follow");
+
   private static final String SETTINGS =
       """
       ALTER DATABASE bank SET timezone = 'Asia/Kathmandu';
@@ -120,7 +123,11 @@ class RandomSwitchoverTest {
   private static void switchOver(
       Drill drill, Database target, Random random, RandomSchemas schemas) {
     ChildProcess killed = drill.beginSwitchover();
-    Wait.sleep(Duration.ofMillis(random.nextInt(12_000)));
+    String step = "step: " + STEPS.get(random.nextInt(STEPS.size()));
+    assertThat(Wait.until(TIMEOUT, () -> killed.log().contains(step) || !killed.isAlive()))
+        .as(killed::log)
+        .isTrue();
+    Wait.sleep(Duration.ofMillis(random.nextInt(400)));
     killed.kill();
     do {
       ChildProcess command = drill.beginSwitchover();

@@ -5,6 +5,8 @@ import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
@@ -42,15 +44,72 @@ class RestoredAfterSwitchoverTest {
     }
   }
 
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void soIsAnyFormerSourceAlsoIfTidemarkStartsLater(boolean wasSwitchedTo, boolean isRunning) {
+    try (Drill drill = new Drill(VERSION, VERSION)) {
+      drill.follow("");
+      Database former = wasSwitchedTo ? drill.second() : drill.first();
+      if (wasSwitchedTo) {
+        drill.switchOver("--no-verify");
+      }
+      Postgres server = drill.serverOf(former);
+      Disk disk = keepImage(server);
+      Drill.awaitFollowing(wasSwitchedTo ? drill.first() : drill.second(), former);
+      drill.switchOver("--no-verify");
+      ChildProcess run = drill.cluster().nodes().get(0);
+
+      if (!isRunning) {
+        run.kill();
+      }
+      restore(server, disk);
+      if (!isRunning) {
+        run.restart();
+      }
+
+      eventually(() -> assertThat(run.log().contains("was the source") || !run.isAlive()).isTrue());
+      assertThat(Drill.answer(former, "keeper", "INSERT INTO beats DEFAULT VALUES"))
+          .isEqualTo("55000");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aReplicasBackupFromBeforeADrillIsRebuilt() {
+    try (Drill drill = new Drill(VERSION, VERSION)) {
+      drill.follow("");
+      Postgres server = drill.serverOf(drill.second());
+      Disk disk = keepImage(server);
+      Drill.awaitFollowing(drill.second(), drill.first());
+      drill.switchOver("--no-verify");
+      drill.switchOver("--no-verify");
+      Drill.awaitFollowing(drill.second(), drill.first());
+
+      restore(server, disk);
+
+      Drill.awaitFollowing(drill.second(), drill.first());
+    }
+  }
+
   private static void switchOverAndRestore(Drill drill, Database database) {
     drill.follow("");
     Postgres server = drill.serverOf(database);
+    Disk disk = keepImage(server);
+    Drill.awaitFollowing(drill.second(), drill.first());
+    drill.switchOver("--no-verify");
+    restore(server, disk);
+  }
+
+  private static Disk keepImage(Postgres server) {
     Disk disk = new Disk(server.dataFolder());
     server.halt();
     disk.keepImage();
     server.restart();
-    Drill.awaitFollowing(drill.second(), drill.first());
-    drill.switchOver("--no-verify");
+    return disk;
+  }
+
+  private static void restore(Postgres server, Disk disk) {
     server.halt();
     disk.restoreImage();
     server.restart();

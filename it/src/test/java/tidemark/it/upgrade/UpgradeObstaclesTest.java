@@ -165,6 +165,36 @@ class UpgradeObstaclesTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void twoOfThreeNodesUpgradeBesideADeadOne() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Releases releases = new Releases(Releases.Release.SECOND)) {
+      try (Replication replication =
+          Replication.between(
+              source,
+              Servers.newDatabase(),
+              cluster ->
+                  cluster
+                      .launcher(releases.script())
+                      .shape(ClusterShape.parse("3xcoordination+queue+capture+gate+apply")))) {
+        replication.assertSameAfter(WRITE);
+        replication.awaitRows(
+            replication.replica(),
+            "SELECT count(*) FROM pg_sequences WHERE sequencename ^@ 'heartbeats_' AND last_value > 0",
+            "6");
+        replication.cluster().nodes().forEach(ChildProcess::kill);
+
+        releases.useThis();
+        replication.cluster().nodes().subList(0, 2).forEach(ChildProcess::restart);
+
+        replication.assertSameAfter(WRITE);
+        assertThat(isUpgraded(replication.replica())).isTrue();
+      }
+    }
+  }
+
   /** Its views are still on the storage from before the closure, and cannot be made again yet. */
   @SideBySide
   @Test

@@ -147,10 +147,15 @@ final class WitnessedDisk implements DiskProof {
     }
   }
 
-  private static boolean isFollowing(Session session) throws SQLException {
+  /** A copy is upgraded only once there is a quorum, so it testifies in its old format too. */
+  private boolean isFollowing(Session session) throws SQLException {
+    Installation copy = new Installation(session);
     try {
       return !PromotedCheck.isPromoted(session)
-          && new Installation(session).stored().flatMap(Installation.Stored::setup).isPresent();
+          && (session.hasRelation(sequence) ? copy.ofAnyFormat() : copy)
+              .stored()
+              .flatMap(Installation.Stored::setup)
+              .isPresent();
     } catch (ProblemException e) {
       LOG.debug("a copy is of no use, which the gate reports", e);
       return false;

@@ -13,7 +13,8 @@ import tidemark.node.io.replica.SwitchoverRecord;
 /**
  * A site that went away behind a switchover's fence still has the old source's LSNs, which the new
  * primary's history cannot judge. The drain has shown that it has the old source's commits and no
- * others, so it may be rebuilt.
+ * others, so it may be rebuilt. So may any older backup of a database that took part, which has
+ * nothing that this database has not given up since.
  */
 record MissedSwitchover(Config config, Setup setup) {
   boolean hasLeftBehind(Copy copy, Installation installation) throws SQLException {
@@ -28,8 +29,11 @@ record MissedSwitchover(Config config, Setup setup) {
     try (Scope scope = new Scope()) {
       return SwitchoverRecord.on(Database.source(primary).open(scope, "check"))
           .filter(last -> last.after().attempt() == setup.slot().attempt())
-          .filter(last -> last.before().attempt() == its.get().slot().attempt())
-          .filter(last -> last.before().sites().containsValue(copy.uri().location()))
+          .filter(last -> last.before().attempt() >= its.get().slot().attempt())
+          .filter(
+              last ->
+                  last.before().sites().containsValue(copy.uri().location())
+                      || last.before().source().equals(copy.uri().location()))
           .isPresent();
     } catch (SQLException e) {
       return false; // Without the source's word, the usual checks decide.

@@ -82,7 +82,9 @@ public final class Preflight {
               .findFirst()
               .orElseThrow();
       Preflight preflight = of(config, first);
-      if (preflight.promoted) {
+      if (!preflight.problems.isEmpty() && UndoneSwitchover.isFormerSource(config, first)) {
+        return promotedSites;
+      } else if (preflight.promoted) {
         promotedSites.addAll(preflight.problems);
         if (!PromotedPeers.closeHeadsBeside(first, site)) {
           return promotedSites; // The gate closes that head once it answers.

@@ -38,6 +38,22 @@ public record UndoneSwitchover(Config config, Setup setup) {
     }
   }
 
+  /** Whether a site's server is back in a time when it was the source. A node has to close it. */
+  static boolean isFormerSource(Config config, Copy copy) {
+    try (Scope scope = new Scope()) {
+      Session session = Database.replica(copy.uri()).open(scope, "check");
+      if (SourceObjects.find(session).isEmpty()) {
+        return false;
+      }
+      return PromotedCheck.isPromoted(session)
+          ? SwitchoverRecord.isSuperseded(session, copy.uri(), config)
+          : !session.hasRelation("tidemark_data.setup")
+              && SwitchoverRecord.lastDecided(config).isPresent();
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+
   /**
    * Closes a copy that is the old source again, and then fails. It would answer with old rows, and
    * take writes beside the primary. If the primary is gone or has been restored too, that copy may

@@ -43,6 +43,7 @@ public final class Replica {
           + Installation.HAS_OUR_RIGHTS
           + ")";
 
+  private final Config config;
   private final Copy copy;
   private final String replicator;
   private final Database database;
@@ -53,6 +54,7 @@ public final class Replica {
 
   /** {@code queues} is the id of the queues that the copy's cursors must refer to. */
   public Replica(Config config, Copy copy, String replicator, long queues) {
+    this.config = config;
     this.replicator = replicator;
     this.copy = copy;
     this.queues = queues;
@@ -82,7 +84,8 @@ public final class Replica {
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
       return session;
     }
-    if (PromotedCheck.isPromoted(session)) {
+    if (PromotedCheck.isPromoted(session)
+        && !SwitchoverRecord.isSuperseded(session, database.uri(), config)) {
       PromotedCheck.refuse(
           session, database.uri(), onlySite && PromotedPeers.closeHeadsBeside(copy, site));
     }

@@ -56,6 +56,17 @@ public record SwitchoverRecord(
     return last(config, SwitchoverRecord::decidedOn);
   }
 
+  /**
+   * Whether a switchover has made this database the primary, and a later one another. It has then
+   * been restored to its time as the source.
+   */
+  public static boolean isSuperseded(Session session, DatabaseUri uri, Config config)
+      throws SQLException {
+    Optional<SwitchoverRecord> own = decidedOn(session, uri);
+    return own.isPresent()
+        && lastDecided(config).filter(last -> last.after.isLaterThan(own.get().after)).isPresent();
+  }
+
   /** The record that a plain promotion has made void, for as long as that has to be resumed. */
   public static Optional<SwitchoverRecord> beforeUnfinishedPromotion(Config config) {
     return last(
