@@ -11,10 +11,11 @@ def copy_of_release(version):
 @expected_to_fail("a-generated-column-outlives-what-proved-it", fails_with=r"the source has")
 @case(rig=lambda: Rig(source={"binaries": copy_of_release("17")}, replica={"binaries": release("17")}))
 def stop_words_change_on_the_source(rig):
-    """The file changes, and changes back, while Tidemark is stopped."""
+    """The file changes, and changes back, while Tidemark is stopped. Without postgres.bki it cannot date the edit, as if it were no superuser."""
     rig.follow("""CREATE TABLE docs (id int PRIMARY KEY, body text,
                     words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED)""")
     (shared,), = rig.source.sql("SELECT setting FROM pg_config WHERE name = 'SHAREDIR'")
+    Path(shared, "postgres.bki").unlink()
     rig.kill()
     with open(f"{shared}/tsearch_data/english.stop", "a") as words:
         length = words.tell()

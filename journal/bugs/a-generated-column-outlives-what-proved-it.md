@@ -2,20 +2,20 @@
 
 Open. Wrong answer.
 
-**How it shows.** A word is added to the source's `english.stop`, a row is written, and the edit is undone before Tidemark looks. A column of `to_tsvector('english', ...)` that the replica computes then has another value than on
-the source, and its table stays open. An edit that stays [closes the table](edited-stop-words-went-unnoticed.md), but only after a second or so, and not if Tidemark is no superuser on either server.
-A table would also stay open after an edit of a stemmer, or of locale files, that leaves every version as it is.
+**How it shows.** A word is added to the source's `english.stop`, and a row is written. A column of `to_tsvector('english', ...)` that the replica computes then has another value than on the source.
+[An edit](edited-stop-words-went-unnoticed.md) closes the table, [also if it is undone](an-undone-edit-of-stop-words-went-unnoticed.md), but only after a second or so, and not if Tidemark is no superuser.
+A table would also stay open after an edit of a stemmer, or of locale files, that leaves every version as it is, and after one that is undone within ten minutes of installing PostgreSQL.
 
 **Why it is open.** It concerns the columns whose values the source does not send: stored ones before PostgreSQL 18, and virtual ones.
 1. Take two sessions of the source, one that read the file before the edit and one after. A session keeps what it has read, so both can be open at once.
 2. Either inserts the same row. The stored value differs by which one did. Logical decoding gives the same bytes in both cases, and every catalog is the same.
-3. So Tidemark has the same input for two different right answers. Reading the row back finds a later version, or none, and a probe of the function runs in a third session.
+3. So, unless it may look at the file, Tidemark has the same input for two different right answers. Reading the row back finds a later version, or none, and a probe of the function runs in a third session.
 
 PostgreSQL itself is no better off. The function is declared immutable, so the edit also leaves the source's own index on that expression at odds with its table,
 and a subscriber differs in the same way. Only refusing every generated column of text would end it, for an edit that PostgreSQL does not support under stored values.
 The physical WAL has the stored values; a virtual column has none.
 
-**Checked.** Tried against it: a probe cannot know which word was added; the digest of the file needs a superuser, and misses an edit that is undone or that an open session has not read;
+**Checked.** Tried against it: a probe cannot know which word was added; the file's digest and times need a superuser;
 and `REPLICA IDENTITY FULL` sends no generated value either. It holds for virtual columns, and for stored ones only while the input is what `pgoutput` sends: a decoder that takes
 their values from the physical WAL would end that half. That was not built: every row that a walsender decodes, as after a handover, would close the table.
 

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static tidemark.it.fixture.Replication.refusal;
 
+import tidemark.it.fixture.OpenTransaction;
+import java.time.Instant;
+import java.time.Duration;
+import java.sql.SQLException;
+import java.nio.file.attribute.FileTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,7 +155,7 @@ class VirtualColumnsTest {
   /** The servers share their files, so this source is made to name a folder of its own. */
   @SideBySide
   @Test
-  void oneIsClosedWhenTheSourcesStopWordsAreEdited() throws IOException {
+  void oneIsClosedWhenTheSourcesStopWordsAreEdited() throws IOException, SQLException {
     Database source = Servers.newDatabase(Postgres.Version.V18);
     source.execute(
         "CREATE TABLE notes (k int PRIMARY KEY, t text, words tsvector GENERATED ALWAYS AS (to_tsvector('english', t)) VIRTUAL)",
@@ -162,6 +167,10 @@ class VirtualColumnsTest {
       Files.copy(
           Path.of(source.value("SELECT setting FROM pg_config WHERE name = 'SHAREDIR'"), file),
           own);
+      FileTime installed = FileTime.from(Instant.now().minus(Duration.ofDays(1)));
+      Files.setLastModifiedTime(own, installed);
+      Files.setLastModifiedTime(
+          Files.createFile(scratch.folder().resolve("postgres.bki")), installed);
       for (Path each : List.of(scratch.folder(), own.getParent(), own)) {
         Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rwxr-xr-x"));
       }
@@ -175,6 +184,18 @@ class VirtualColumnsTest {
               source, Servers.newDatabase(Postgres.Version.V18), Replication::continuing)) {
         replication.assertSameAfter("ALTER TABLE notes ADD v int");
         assertThat(replication.run().log()).doesNotContain("resyncing table");
+
+        // An edit that is undone, beside a session that may have read it.
+        try (OpenTransaction unused = OpenTransaction.on(source, "SELECT 1")) {
+          Files.write(own, Files.readAllBytes(own));
+          Replication.eventually(
+              () -> {
+                assertThat(replication.run().log()).contains("may still have former stop words");
+                assertThat(refusal(replication.replica(), "TABLE notes")).isEqualTo("40001");
+              });
+        }
+        Replication.eventually(
+            () -> assertThat(refusal(replication.replica(), "TABLE notes")).isEmpty());
 
         Files.writeString(own, "rivers\n", StandardOpenOption.APPEND);
 

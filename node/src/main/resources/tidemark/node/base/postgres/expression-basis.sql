@@ -16,7 +16,8 @@ SELECT (jsonb_build_object(
   -- Unicode, which is the same in 16 and 17.
   || coalesce((
     SELECT jsonb_strip_nulls(jsonb_build_object(
-      'stop_words', md5(string_agg(DISTINCT stop_words, ' ' ORDER BY stop_words)),
+      'stop_words', md5(string_agg(DISTINCT digest, ' ' ORDER BY digest)),
+      'edited', string_agg(DISTINCT edited, ' ' ORDER BY edited),
       'text_search', CASE WHEN bool_or(c.oid >= 16384 OR d.oid >= 16384) THEN 'own' ELSE concat_ws(
       ' ',
       md5(string_agg(concat_ws(' ', cfgname, maptokentype, dictname, dictinitoption), ' '
@@ -24,7 +25,8 @@ SELECT (jsonb_build_object(
       CASE WHEN bool_or(dictname <> 'simple') THEN greatest(release, 17) END,
       CASE WHEN locale ~ 'LC_CTYPE ''C''$' THEN greatest(release, 19) WHEN release = 16 THEN 17 ELSE release END) END))
     FROM pg_ts_config c LEFT JOIN pg_ts_config_map ON mapcfg = c.oid LEFT JOIN pg_ts_dict d ON d.oid = mapdict,
-      LATERAL (SELECT ({stop_words}) COLLATE "C" OFFSET 0) file(stop_words)
+      LATERAL (SELECT ({stop_words}) COLLATE "C" OFFSET 0) file(stop_words),
+      LATERAL (SELECT split_part(stop_words, ' ', 1), nullif(split_part(stop_words, ' ', 2), '')) parts(digest, edited)
     WHERE tree ~ 'type 3734 '
       AND (
         tree ~ ':(var|result|refres)type 3734 |:consttype 3735 '

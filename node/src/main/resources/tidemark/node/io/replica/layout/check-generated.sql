@@ -173,6 +173,9 @@ BEGIN
     IF needs ~ 'text search' AND own -> 'stop_words' <> source -> 'stop_words' THEN
       RAISE 'generated column % uses text search, and the replica''s stop words differ from the source''s', {name}
         USING ERRCODE = '0A000', HINT = 'Give the replica the source''s files tsearch_data/*.stop, and restart it. Or: ' || fix;
+    ELSIF needs ~ 'text search' AND source ->> 'edited' ~ '/unread' THEN
+      RAISE 'generated column % uses text search, and a session of the source may still have former stop words', {name}
+        USING ERRCODE = '0A000', HINT = 'End the source''s sessions that began before its file tsearch_data/*.stop was written.';
     END IF;
   END LOOP;
 END
