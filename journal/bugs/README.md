@@ -49,7 +49,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [After the first switchover with an offset, waiting for an earlier LSN times out](waiting-for-an-lsn-from-before-an-offset-times-out.md) |
 | Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
 | Stop | [If a chosen copy dies late in the promotion of several shards, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
-| Stop | [Overlapping refills keep a table from its resync](overlapping-refills-keep-a-table-from-its-resync.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [The lowest `interval` closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
@@ -362,6 +361,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [After a step of the source's clock, a skew in time is loose in a backlog](a-skew-in-time-is-loose-in-a-backlog-after-a-clock-step.md) |
 | Wrong answer | [After the way back, an excluded table's sequence and type were there twice](the-way-back-doubled-what-an-excluded-table-uses.md) |
 | Wrong answer | [After two bad disks, a copy could take up frames that were written again half way](frames-that-were-written-again-were-taken-up-half-way.md) |
+| Wrong answer | [An edit of stop words that was undone, or that a session had not read, went unnoticed](an-undone-edit-of-stop-words-went-unnoticed.md) |
 | Wrong answer | [An emptied head denied all tables during a full resync](emptied-head-denied-tables-during-a-full-resync.md) |
 | Wrong answer | [An excluded partition silently shortened its parent](an-excluded-partition-shortened-its-parent.md) |
 | Wrong answer | [An export had half a transaction when its cut-off's name moved](an-export-mixed-two-states.md) |
@@ -747,6 +747,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [One damaged ZooKeeper log kept the other members waiting](a-damaged-zookeeper-log-kept-the-other-members-waiting.md) |
 | Stop | [One silent copy stopped the site at the next key update](silent-copy-stopped-the-site-at-a-key-update.md) |
 | Stop | [One update of thousands of partitions overflowed the replica's lock table](update-of-many-partitions-overflows-the-lock-table.md) |
+| Stop | [Overlapping refills kept a table from its resync](overlapping-refills-keep-a-table-from-its-resync.md) |
 | Stop | [Publishing a change to many tables ran out of locks](publishing-released-names-twice.md) |
 | Stop | [Raising `queue.copies` from 1 to 3 stopped capture](raising-the-copies-of-the-queues-stopped-capture.md) |
 | Stop | [Readers of a head could take all connections of a copy](readers-take-the-connections-of-a-copy.md) |

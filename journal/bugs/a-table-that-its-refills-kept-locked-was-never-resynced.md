@@ -15,4 +15,4 @@ One wait without a limit was rejected: its snapshot would hold up `CREATE INDEX 
 
 **Cost.** The next refill waits for that statement. Each contended table delays every step of other resyncs by a second or two.
 
-**Test.** `RefilledTableTest`. [Slower refills, and jobs that overlap,](overlapping-refills-keep-a-table-from-its-resync.md) remain.
+**Test.** `RefilledTableTest`. [Slower refills, and jobs that overlap,](overlapping-refills-keep-a-table-from-its-resync.md) needed more.

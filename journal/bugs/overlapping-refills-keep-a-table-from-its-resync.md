@@ -1,15 +1,15 @@
-# Overlapping refills keep a table from its resync
+# Overlapping refills kept a table from its resync
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A reading of [the fix for one such job](a-table-that-its-refills-kept-locked-was-never-resynced.md).
 
-**How it shows.** Three sessions each run `TRUNCATE` and an `INSERT` of 3 s in a loop, and the table is rewritten. The site waits for it until they pause.
+**How it showed.** Three sessions each ran `TRUNCATE` and an `INSERT` of 3 s in a loop, and the table was rewritten. The site waited for it until they paused.
 
-**Cause.** A resync leaves the queue for the table's lock after a second, so that its snapshot holds up no `CREATE INDEX CONCURRENTLY`. Another job is always ahead of it for longer.
+**Cause.** A resync left the queue for the table's lock after a second, so that its snapshot would hold up no `CREATE INDEX CONCURRENTLY`. Another job was always ahead of it for longer.
 
-One job with refills of 3 s also holds the site for long. A table with a key was resynced after 30 s. One with only an index still held the site when two runs ended, after 45 and 90 s. The cause of that was not traced.
+**Fix.** It stays in the queue for up to 25 s. After the first second another session watches, and cancels the wait as soon as a statement waits for its snapshot, or another table's resync is due.
 
-**To try.** A wait on a connection of its own, which gives up only when a statement waits for its snapshot.
+**Cost.** That session. If capture freezes meanwhile, an index build can wait for the rest of the 25 s. A table whose lock takes longer than that to get still waits for a pause, as it does behind any long transaction.
 
-**Test.** `overlapping_refills_keep_a_table_from_its_resync` in `it/known-issues`.
+**Test.** `RefilledTableTest`, with three jobs.

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.postgresql.PGConnection;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
@@ -30,6 +32,19 @@ public final class TableResyncSource {
   private static final String WRITERS = Sql.load(TableResyncSource.class, "writers.sql");
   private static final String QUEUE_FOR_LOCK =
       Sql.load(TableResyncSource.class, "queue-for-lock.sql");
+
+  private static final String WAITERS = Sql.load(TableResyncSource.class, "snapshot-waiters.sql");
+  private static final String STILL_LOCKED = "the table is locked nearly all the time";
+  private static final Duration SHORT_WAIT = Duration.ofSeconds(1);
+
+  /** Less than the session's network timeout. */
+  private static final Duration LONG_WAIT = Duration.ofSeconds(25);
+
+  private static final long WATCH_MILLIS = 500;
+
+  private interface Locked<T> {
+    T run(Session locking) throws SQLException;
+  }
 
   private static final String BELOW =
       "WITH RECURSIVE below(oid) AS (%s UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = oid)";
@@ -84,24 +99,60 @@ public final class TableResyncSource {
   }
 
   /** As {@link #begin(Map)}, for a table that one transaction after another has locked. */
-  public Lsn beginContended(int relation, long token) throws SQLException {
-    return begin(queuingFor(relation), Map.of(relation, token));
+  public Lsn beginContended(int relation, long token, BooleanSupplier mayWaitOn)
+      throws SQLException {
+    return queueFor(relation, mayWaitOn, locking -> begin(locking, Map.of(relation, token)));
   }
 
   /** Whether a contended table's lock was still held when its time in the queue was over. */
   public static boolean wasQueuing(SQLException failure) {
     return Database.isLockWait(failure)
-        && String.valueOf(failure.getMessage()).contains("the table is locked nearly all the time");
+        && String.valueOf(failure.getMessage()).contains(STILL_LOCKED);
   }
 
   /**
-   * The session, for a statement that keeps the table's lock once it has it. A description would
-   * otherwise give the lock up after each index, and then wait for the next holder.
+   * Gives {@code work} the session for a statement that keeps the table's lock once it has it. A
+   * description would otherwise give the lock up after each index, and then wait for the next
+   * holder. It stays in the queue for more than a second only while {@code mayWaitOn}.
    */
-  private Session queuingFor(int relation) throws SQLException {
-    String lock = QUEUE_FOR_LOCK.formatted(Integer.toUnsignedString(relation));
-    return session.guardedBy(
-        Stream.concat(Stream.of(lock), checked().guards().stream()).toArray(String[]::new));
+  private <T> T queueFor(int relation, BooleanSupplier mayWaitOn, Locked<T> work)
+      throws SQLException {
+    boolean isPatient = mayWaitOn.getAsBoolean();
+    String lock =
+        QUEUE_FOR_LOCK.formatted(
+            Integer.toUnsignedString(relation), (isPatient ? LONG_WAIT : SHORT_WAIT).toMillis());
+    try (Scope watching = new Scope()) {
+      if (isPatient) {
+        watching.spawn("watching a wait for a lock", () -> endWaitIfDue(watching, mayWaitOn));
+      }
+      return work.run(
+          session.guardedBy(
+              Stream.concat(Stream.of(lock), checked().guards().stream()).toArray(String[]::new)));
+    } catch (SQLException e) {
+      throw "57014".equals(e.getSQLState()) ? new SQLException(STILL_LOCKED, "55P03", e) : e;
+    }
+  }
+
+  /** It also ends when a statement on the source waits for its snapshot, or that is not known. */
+  private void endWaitIfDue(Scope scope, BooleanSupplier mayWaitOn) throws InterruptedException {
+    Thread.sleep(SHORT_WAIT.toMillis());
+    try {
+      Session watcher =
+          database.open(scope, "watchdog").withNetworkTimeout(PostgresSource.NETWORK_TIMEOUT);
+      int[] waiting = {session.backendPid()};
+      while (mayWaitOn.getAsBoolean() && !watcher.queryBoolean(WAITERS, (Object) waiting)) {
+        Thread.sleep(WATCH_MILLIS);
+      }
+    } catch (SQLException e) {
+      // The source has no connection to spare, or the wait is over.
+    }
+    try {
+      if (!scope.hasEnded()) {
+        session.connection().unwrap(PGConnection.class).cancelQuery();
+      }
+    } catch (SQLException e) {
+      // The lock timeout ends it.
+    }
   }
 
   /**
@@ -136,11 +187,11 @@ public final class TableResyncSource {
    * As {@link #storageOf(int)}, for a table that one transaction after another has locked. Only the
    * size takes the lock, so a size that is known is kept.
    */
-  public Optional<Storage> storageOfContended(int relation, Optional<Storage> known)
-      throws SQLException {
+  public Optional<Storage> storageOfContended(
+      int relation, Optional<Storage> known, BooleanSupplier mayWaitOn) throws SQLException {
     return known.isPresent()
         ? stamped(relation, known.get().bytes())
-        : storageOf(queuingFor(relation), relation);
+        : queueFor(relation, mayWaitOn, locking -> storageOf(locking, relation));
   }
 
   private Optional<Storage> stamped(int relation, long bytes) throws SQLException {

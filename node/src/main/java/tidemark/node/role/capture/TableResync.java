@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ddl.SchemaChange;
@@ -224,6 +225,10 @@ final class TableResync {
 
   /** If it is this table's turn, chooses its {@link #token}, which the caller has to announce. */
   boolean prepareToBegin(Context context) throws SQLException {
+    return prepareToBegin(context, () -> false);
+  }
+
+  private boolean prepareToBegin(Context context, BooleanSupplier mayWaitOn) throws SQLException {
     if (step != Step.AWAITING_TURN || resyncWorker.filter(TableResyncWorker::isFull).isPresent()) {
       return false;
     }
@@ -231,7 +236,7 @@ final class TableResync {
       Optional<TableResyncSource.Storage> known = resyncWorker.map(chosen -> storage);
       storage =
           (isContended()
-                  ? context.source().storageOfContended(relation, known)
+                  ? context.source().storageOfContended(relation, known, mayWaitOn)
                   : context.source().storageOf(relation))
               .orElse(NO_STORAGE);
       resyncWorker =
@@ -258,10 +263,10 @@ final class TableResync {
   }
 
   /** In a group, a contended table would keep the others locked while it queues. */
-  void beginAlone(Context context) throws SQLException {
-    if (prepareToBegin(context)) {
+  void beginAlone(Context context, BooleanSupplier mayWaitOn) throws SQLException {
+    if (prepareToBegin(context, mayWaitOn)) {
       try {
-        begun(context.source().beginContended(relation, token));
+        begun(context.source().beginContended(relation, token, mayWaitOn));
       } catch (SQLException e) {
         failedToBegin(context, e);
       }

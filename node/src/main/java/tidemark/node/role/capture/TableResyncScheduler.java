@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.ddl.SchemaChange;
@@ -123,7 +124,7 @@ final class TableResyncScheduler {
     List<TableResync> group = new ArrayList<>();
     for (TableResync table : closed.values()) {
       if (table.isContended()) {
-        table.beginAlone(context);
+        table.beginAlone(context, whileNoOtherIsDue());
       } else if (group.size() < TableResyncWorker.MOST_TABLES && table.prepareToBegin(context)) {
         group.add(table);
       }
@@ -131,6 +132,15 @@ final class TableResyncScheduler {
     if (!group.isEmpty()) {
       begin(context, group);
     }
+  }
+
+  /** All resyncs share a thread, so a long wait for a lock has to give way to the others. */
+  private BooleanSupplier whileNoOtherIsDue() {
+    List<TableResync> others = those(table -> !table.isContended());
+    Set<Integer> known = Set.copyOf(observed.closed().keySet());
+    return () ->
+        others.stream().noneMatch(table -> table.isDueWithin(Duration.ZERO))
+            && known.containsAll(captureLoop.catalog().closed().keySet());
   }
 
   /** A group that fails is halved, until the table that is the cause is alone. */

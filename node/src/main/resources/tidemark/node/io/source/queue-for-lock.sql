@@ -1,5 +1,5 @@
--- Locks a table until the end of the transaction, if it can be read. It holds no other lock while it waits, and its
--- snapshot delays CREATE INDEX CONCURRENTLY by a second at most.
+-- Locks a table until the end of the transaction, if it can be read. It holds no other lock while it waits, but its
+-- snapshot delays CREATE INDEX CONCURRENTLY.
 DO $$
 DECLARE
   usual text := current_setting('lock_timeout');
@@ -9,7 +9,7 @@ DECLARE
       AND has_schema_privilege(relnamespace, 'USAGE'));
 BEGIN
   IF wanted IS NOT NULL THEN
-    SET LOCAL lock_timeout = '1s';
+    SET LOCAL lock_timeout = %d;
     EXECUTE 'LOCK ONLY ' || wanted::text || ' IN ACCESS SHARE MODE';
     PERFORM set_config('lock_timeout', usual, true);
   END IF;
