@@ -526,6 +526,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [After a lost source, a promotion made a grant that had been revoked](promotion-made-a-grant-that-had-been-revoked.md) |
 | Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |
 | Security | [After a promotion, a former view let readers past row security](former-view-bypassed-row-security.md) |
+| Security | [After a promotion, a user's view called a frozen copy of the source's function](a-promotion-froze-the-routines-of-users-views.md) |
 | Security | [After a restore, a user's view could be given to the role that reads everything](a-users-view-could-get-the-views-owner.md) |
 | Security | [An `exclude` that matched nothing sent its table to the replica without a word](an-exclude-that-matched-nothing-was-silent.md) |
 | Security | [An early grant on a table opened the schema `public`, which the source had closed](an-early-grant-opened-a-closed-public-schema.md) |
@@ -635,6 +636,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A promotion of a replica older than 18 could leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
+| Stop | [A promotion took a carried type away from users' tables and views](a-promotion-took-a-carried-type-from-users-tables.md) |
 | Stop | [A publication of all tables on the replica stopped it](a-publication-on-the-replica-stopped-it.md) |
 | Stop | [A range type that was carried by mistake kept its first table closed](a-carried-range-type-blocked-its-table.md) |
 | Stop | [A read that hung on a frozen copy stopped the site at the next DDL](read-on-a-frozen-copy-stops-the-site.md) |

@@ -25,7 +25,17 @@ class ReadersMeanwhileTest {
       CREATE FUNCTION doubled(int) RETURNS int IMMUTABLE SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
       CREATE FUNCTION code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.doubled($1); END';
       CREATE UNIQUE INDEX ON loans (code(id)); COMMENT ON TABLE loans IS 'This comes between the routines and the grants';
+      CREATE TYPE grade AS ENUM ('low', 'high'); CREATE DOMAIN percent AS int CHECK (VALUE <= 100); CREATE TYPE mark AS (grade grade, share percent);
+      CREATE TYPE unused AS ENUM (); CREATE VIEW grades AS SELECT id, 'low'::grade AS grade FROM loans; GRANT SELECT ON grades TO teller;
       SET ROLE analyst; GRANT SELECT ("home branch") ON cards TO teller; GRANT SELECT ON loans TO teller
+      """;
+
+  private static final String OWN_OBJECTS =
+      """
+      BEGIN READ WRITE; CREATE VIEW mine.pins AS SELECT pins(); CREATE VIEW mine.code AS SELECT code(2);
+      CREATE TABLE mine.notes (id int CHECK (code(id) > 0), who text DEFAULT caller()); CREATE INDEX ON mine.notes (code(id));
+      CREATE TABLE mine.marks AS SELECT ('low', 5)::mark AS mark, 7::percent AS weight; CREATE VIEW mine.lows AS SELECT id FROM grades WHERE grade = 'low';
+      COMMIT
       """;
 
   private static final String LINGER =
@@ -46,7 +56,8 @@ class ReadersMeanwhileTest {
     try (Drill drill = new Drill(Postgres.Version.OLDEST, Postgres.Version.DEFAULT)) {
       drill.follow(SCHEMA);
       Database site = drill.second();
-      site.execute(LINGER);
+      site.execute(LINGER, "CREATE SCHEMA mine AUTHORIZATION teller");
+      eventually(() -> assertThat(answer(site, "teller", OWN_OBJECTS)).isEmpty());
       Map<String, String> expected =
           Map.of(
               "SELECT id + \"home branch\" FROM cards", "3",
@@ -78,8 +89,35 @@ class ReadersMeanwhileTest {
       assertThat(
               site.rows(
                   "SELECT table_name, column_name FROM information_schema.column_privileges"
-                      + " WHERE grantee = 'teller' AND grantor = 'keeper'"))
+                      + " WHERE grantee = 'teller' AND grantor = 'keeper' AND table_name <> 'grades'"))
           .containsOnly("cards|id", "loans|id");
+      assertOwnObjectsCallTheSourcesRoutines(site);
+      assertOwnObjectsHaveTheSourcesTypes(site);
     }
+  }
+
+  private static void assertOwnObjectsCallTheSourcesRoutines(Database site) {
+    assertThat(answer(site, "teller", "TABLE mine.pins")).isEqualTo("1");
+    assertThat(answer(site, "teller", "INSERT INTO mine.notes VALUES (1) RETURNING who"))
+        .isEqualTo("keeper");
+    String release =
+        "REVOKE ALL ON FUNCTION pins FROM PUBLIC; CREATE OR REPLACE FUNCTION code(int) RETURNS int IMMUTABLE RETURN 5 * $1";
+    assertThat(answer(site, "keeper", release)).isEmpty();
+
+    assertThat(answer(site, "teller", "TABLE mine.pins")).isEqualTo("42501");
+    assertThat(answer(site, "teller", "TABLE mine.code")).isEqualTo("10");
+  }
+
+  private static void assertOwnObjectsHaveTheSourcesTypes(Database site) {
+    assertThat(answer(site, "teller", "TABLE mine.lows")).isEqualTo("3");
+    assertThat(
+            answer(
+                site, "teller", "SELECT weight FROM mine.marks, grades WHERE grade = (mark).grade"))
+        .isEqualTo("7");
+    assertThat(answer(site, "teller", "UPDATE mine.marks SET weight = 101")).isEqualTo("23514");
+    assertThat(answer(site, "keeper", "ALTER TYPE grade ADD VALUE 'top'; DROP TYPE unused"))
+        .isEmpty();
+    assertThat(site.rows("SELECT typname FROM pg_type WHERE typname ~ '^(_tm_replaced|replica)_'"))
+        .isEmpty();
   }
 }

@@ -165,11 +165,16 @@ public final class ConversionPlanner {
     List.of(Stage.REVOCATION, Stage.GRANT, Stage.SECURITY_DEFINER).forEach(this::add);
     definers.addLastSteps();
     readers.addSteps(reach);
-    for (Statement own : new CarriedObjects(session).handOver(promotedTables.all(Name.class))) {
+    CarriedObjects carried = new CarriedObjects(session);
+    for (Statement own : carried.handOver(promotedTables.all(Name.class))) {
       if (own.stage() != Stage.GRANT
           || queries.from(own.owner()).stream().noneMatch(promotedTables::isLimited)) {
         relate(steps.add(ConversionPhase.CONVERT, own.subject(), own.sql()).writes(0), own);
       }
+    }
+    for (Statement lead :
+        carried.leadFormerRoutines(promotedTables.names(), promotedTables.all(Statement.class))) {
+      steps.add(ConversionPhase.CONVERT, lead.subject(), lead.sql()).writes(0).of(lead.owner());
     }
     steps.nextStage();
     for (List<Relation> family : openLast) {

@@ -2,11 +2,15 @@ package tidemark.node.command.promote.convert;
 
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.schema.UserType;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
@@ -14,13 +18,15 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.definitions.SqlText;
+import tidemark.node.io.promotion.SourceNames;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.follow.CarriedObjects;
 
 /**
  * The replica's own views, sequences, types and functions that have the name of one of the
  * source's, as those have that were copied by hand. The source's definitions and clients go by
  * name, and the replica's objects by OID. So the replica's is renamed, and both keep their meaning.
- * Only a function that is the same as the source's stays.
+ * Only a function or a carried type that is the same as the source's stays.
  */
 final class OwnObjects {
   /** A row for {@code namesakes.sql}. */
@@ -38,8 +44,12 @@ final class OwnObjects {
   /** Not all that the source's catalog has: a copy goes without a type whose name was taken. */
   private final List<UserType> replicatedTypes;
 
+  /** The names of the carried types that stay, by the source's OIDs. */
+  private final Map<Integer, String> carriedTypes;
+
   OwnObjects(Session session, PromotedTables promotedTables) throws SQLException {
     replicatedTypes = new CatalogVersions(session).latest().catalog().types();
+    carriedTypes = unchanged(new CarriedObjects(session).types(), promotedTables);
     Map<Integer, List<Name>> names =
         promotedTables.names().stream()
             .filter(name -> name.kind() != Name.Namespace.SCHEMA)
@@ -63,10 +73,39 @@ final class OwnObjects {
                     row.getString(5),
                     row.getBoolean(6))),
         Json.write(wanted),
-        replicatedTypes.stream()
-            .filter(type -> !type.collation())
-            .map(UserType::name)
+        Stream.concat(
+                replicatedTypes.stream().filter(type -> !type.collation()).map(UserType::name),
+                carriedTypes.values().stream())
             .toArray(String[]::new));
+  }
+
+  /** Not one that is made of a relation's row type, or of a type that has to make way. */
+  private static Map<Integer, String> unchanged(Map<Integer, String> made, PromotedTables outline) {
+    Map<Integer, String> kept = new HashMap<>();
+    if (made.isEmpty()) {
+      return kept;
+    }
+    SourceNames names = new SourceNames(outline.names());
+    Set<Integer> same = new HashSet<>();
+    outline.all(Statement.class).stream()
+        .filter(each -> each.sql().equals(made.get(each.creates())))
+        .forEach(each -> same.add(each.creates()));
+    Predicate<Name> isReplaced =
+        part ->
+            part.kind() == Name.Namespace.RELATION
+                || (made.containsKey(part.owner()) && !same.contains(part.owner()));
+    for (int before = -1; same.size() != before; ) {
+      before = same.size();
+      same.removeIf(
+          type ->
+              names.in(made.get(type)).stream()
+                  .flatMap(name -> names.objectsNamed(name).stream())
+                  .anyMatch(isReplaced));
+    }
+    outline.names().stream()
+        .filter(name -> same.contains(name.owner()))
+        .forEach(name -> kept.put(name.owner(), name.name()));
+    return kept;
   }
 
   private static Wanted wanted(Statement statement, Name name) {
@@ -82,7 +121,8 @@ final class OwnObjects {
 
   /** Whether replication has made this type on the replica. */
   boolean isReplicatedType(int id) {
-    return replicatedTypes.stream().anyMatch(type -> type.id() == id);
+    return carriedTypes.containsKey(id)
+        || replicatedTypes.stream().anyMatch(type -> type.id() == id);
   }
 
   /** The OIDs of the functions that will make way. */

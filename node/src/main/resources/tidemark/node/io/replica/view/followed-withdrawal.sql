@@ -151,11 +151,12 @@ BEGIN
     WHERE (object, kind) = (source_oid, word);
   ELSE
     PERFORM tidemark_data.move_aside(word, id);
-    -- In a promotion the source has not dropped it, and users' objects may go on with it.
-    IF word = 'ROUTINE' AND to_regclass('tidemark.promotion') IS NULL THEN
+    -- In a promotion, users' objects go on with it until a step leads them to its successor.
+    IF word = 'ROUTINE' THEN
       EXECUTE format('COMMENT ON %s IS %L', tidemark_data.target(word, id), left(f.made, 32));
       UPDATE tidemark_data.followed
-      SET former_routines = tidemark_data.lead_former_routines(former_routines || f.routine, made_name, NULL, NULL)
+      SET former_routines = CASE WHEN to_regclass('tidemark.promotion') IS NOT NULL THEN former_routines || f.routine
+        ELSE tidemark_data.lead_former_routines(former_routines || f.routine, made_name, NULL, NULL) END
       WHERE (object, kind) = (source_oid, word);
     END IF;
   END IF;

@@ -149,6 +149,7 @@ DECLARE
   is_current bool;
   query text;
   kept regprocedure[];
+  is_promoted bool := to_regclass('tidemark.promotion') IS NOT NULL;
 BEGIN
   FOR former IN SELECT * FROM pg_proc WHERE oid = ANY (formers::oid[]) AND proname ^@ '_tm_replaced_' LOOP
     IF NOT EXISTS (SELECT FROM tidemark_data.users_of('ROUTINE', former.oid)) THEN
@@ -159,8 +160,9 @@ BEGIN
     END IF;
     kept := kept || former.oid::regprocedure;
     is_current := (obj_description(former.oid, 'pg_proc') = digest) IS TRUE;
-    -- It keeps its body if it is needed to load a table's rows, as a restore does.
-    IF former.prokind = 'a' OR tidemark_data.does_tidemark_call(former.oid) OR EXISTS (
+    CONTINUE WHEN is_promoted AND (former.prokind = 'a' OR tidemark_data.does_tidemark_call(former.oid));
+    -- It keeps its body if it is needed to load a table's rows, as a restore does. A promoted database's dump has its successor.
+    IF former.prokind = 'a' OR tidemark_data.does_tidemark_call(former.oid) OR NOT is_promoted AND EXISTS (
         SELECT FROM tidemark_data.callers_of(former.oid) WHERE catalog IN ('pg_constraint'::regclass, 'pg_attrdef'::regclass)) THEN
       PERFORM tidemark_data.set_grants('ROUTINE', former.oid, '[]');
       IF former.prokind = 'a' THEN

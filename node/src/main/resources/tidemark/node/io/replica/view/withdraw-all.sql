@@ -15,10 +15,20 @@ BEGIN
     PERFORM tidemark_data.withdraw(object, kind)
     FROM (
       SELECT * FROM tidemark_data.followed
-      WHERE kind <> 'TABLE' AND num_nonnulls(relation, routine, type) > 0
+      WHERE kind NOT IN ('TABLE', 'TYPE') AND num_nonnulls(relation, routine, type) > 0
         -- Not those that the operator has vouched for.
         AND (SELECT pg_has_role(proowner, current_user, 'USAGE') FROM pg_proc WHERE oid = routine AND kind = 'ROUTINE') IS NOT TRUE
       LIMIT most) made;
+  END IF;
+  IF NOT FOUND THEN
+    -- A type that something still uses stays, since no column can be led to another. See OwnObjects.
+    PERFORM tidemark_data.withdraw(object, kind)
+    FROM (
+      SELECT * FROM tidemark_data.followed
+      WHERE kind = 'TYPE' AND type IS NOT NULL AND NOT EXISTS (
+        SELECT tidemark_data.users_of(kind, type)
+        EXCEPT SELECT coalesce(s.relation::oid, s.routine::oid, s.type::oid) FROM tidemark_data.spent s)
+      LIMIT most) unused;
   END IF;
   IF FOUND THEN
     RETURN false;
