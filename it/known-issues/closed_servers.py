@@ -30,17 +30,3 @@ def ordinary_role_cannot_retry_before_a_rebuild(rig):
     assert eventually(lambda: refused(attempt(rig.replica, "TABLE accounts")), 150), "the set-up has failed"
     answer = attempt(rig.replica, "SET ROLE analyst; TABLE accounts")
     assert refused(answer), f"the role gets {answer}"
-
-
-@expected_to_fail("a-dump-with-its-database-restores-nothing", fails_with="read-only transaction")
-@case(Cluster, **SINGLE)
-def dump_of_a_replica_with_its_database_restores_nothing(rig):
-    """A single replica is dumped, and restored with --create, as pg_dumpall's script does too."""
-    rig.follow()
-    rig.replica.sql("CREATE TABLE own AS SELECT 1 AS x")
-    rig.kill()
-    dump = rig.folder / "replica.dump"
-    sh(f"{PGBIN}/pg_dump", "--format=custom", "--file", dump, rig.replica.uri)
-    rig.replica.admin("DROP DATABASE bank WITH (FORCE)")
-    done = subprocess.run([f"{PGBIN}/pg_restore", "--create", "--dbname", rig.replica.uri.replace("/bank", "/postgres"), dump], capture_output=True, text=True)
-    assert attempt(rig.replica, "TABLE own") == [(1,)], f"nothing is restored: {re.findall('ERROR: .*', done.stderr)[:1]}"

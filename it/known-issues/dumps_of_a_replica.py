@@ -2,18 +2,19 @@
 from runner import *
 
 
-@expected_to_fail("dump-with-a-users-materialized-view-does-not-restore", fails_with="nothing is restored")
+@expected_to_fail("a-plain-roles-dump-with-its-database-restores-nothing", fails_with="read-only transaction")
 @case()
-def dump_with_a_users_materialized_view_does_not_restore(rig):
-    """An analyst has a materialized view on the replica, whose dump is restored in one transaction."""
-    rig.follow("CREATE TABLE accounts (id int PRIMARY KEY)")
-    rig.replica.sql("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM accounts")
+def plain_roles_dump_with_its_database_restores_nothing(rig):
+    """Tidemark's role on the replica is no superuser. The dump is restored with --create, as pg_dumpall's script does too."""
+    server = rig.replica.uri.rsplit("/", 1)[0]
+    rig.replica.sql("CREATE ROLE plain LOGIN")
+    rig.replica.sql("CREATE DATABASE bank OWNER plain")
+    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, server.replace("postgres@", "plain@") + "/bank"))
+    rig.replica.uri = server + "/bank"
+    rig.follow()
     rig.kill()
     dump = rig.folder / "replica.dump"
     subprocess.run([f"{PGBIN}/pg_dump", "--format=custom", "--file", dump, rig.replica.uri], check=True)
-    rig.replica.sql("CREATE DATABASE restored TEMPLATE template0")
-    restored = rig.replica.uri.rsplit("/", 1)[0] + "/restored"
-    done = subprocess.run([f"{PGBIN}/pg_restore", "--single-transaction", "--dbname", restored, dump],
-                          capture_output=True, text=True)
-    assert "REFRESH MATERIALIZED VIEW public.total" not in done.stderr, "nothing is restored"
-    assert done.returncode == 0, done.stderr
+    subprocess.run([f"{PGBIN}/psql", server + "/postgres", "-qc", "DROP DATABASE bank WITH (FORCE)"], check=True)
+    done = subprocess.run([f"{PGBIN}/pg_restore", "--create", "--dbname", server + "/postgres", dump], capture_output=True, text=True)
+    assert done.returncode == 0, f"nothing is restored: {done.stderr[:300]}"

@@ -1,6 +1,6 @@
 # A backup of a replica by `pg_dumpall`, or with `--create`, restores nothing
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** An independent test of the operator's tools.
 
@@ -8,10 +8,14 @@ Open. Stop.
 
 **Cause.** Tidemark stores that setting on the database, so that clients which ask for a writable server skip it.
 
-**What was tried.** Nothing was built, since each other place for the setting does harm. `ALTER SYSTEM` and `ALTER ROLE ALL` are in no dump, but hold for the server's other databases. An exception for superusers would be restored in time, but would send their writable connections to the replica.
-That is what the setting is documented to prevent. A login trigger is restored last and could set it, but only from PostgreSQL 17 on, and only a superuser can make one.
-An entry that `pg_dump` prints and a login skips would have to be a malformed array in `pg_db_role_setting`, which could hide a later `ALTER ROLE` too.
+**What was tried.** `ALTER SYSTEM` and `ALTER ROLE ALL` are in no dump, but hold for the server's other databases. An ordinary exception for superusers would send their writable connections to the replica, which the setting is there to prevent.
+A login trigger needs PostgreSQL 17. A name with hyphens, which only a login understands, makes the restore report an error.
+A hidden entry at the end of the database's own array would hide the next `ALTER DATABASE` too.
 
-**How to avoid it.** Restore with `PGOPTIONS='-c default_transaction_read_only=off'`, or into a database that you have created.
+**Fix.** Each superuser that can log in gets `default_transaction_read_only = off` for this database at index 0 of its array in `pg_db_role_setting` (`RestoreExemption`).
+`pg_dump` prints that, a login skips it, and `ALTER ROLE` appends behind it. After a restore it is an ordinary setting, until the gate connects and hides it again. A promotion removes it.
 
-**Test.** `dump_of_a_replica_with_its_database_restores_nothing` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** `\drds` shows a setting that has no effect. PostgreSQL itself never writes such an array, and a build with assertions would crash at it, so such a server gets none.
+There, with `plain-role`, and for a role that is no superuser, the restore still needs `PGOPTIONS`: [that remains](a-plain-roles-dump-with-its-database-restores-nothing.md).
+
+**Test.** `RestoredObjectsTest`.

@@ -1,6 +1,6 @@
 # A replica's dump with a user's materialized view does not restore in one transaction
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** An independent test of the operator's tools.
 
@@ -8,6 +8,10 @@ Open. Stop.
 
 **Cause.** `REFRESH` reads the table's view, and a database that is being restored refuses every reader.
 
-**Fix.** None was tried. To let that read through would fill the view from a database that is not known to be whole. Restore without `--single-transaction`, or leave the view's `MATERIALIZED VIEW DATA` entry out with `pg_restore -L`, and refresh it once the replica follows.
+**Fix.** The transaction that has made Tidemark's tables may read them, if the dump was taken of an open server (`tidemark.is_own_restore()`). It has had no error, so it has all rows by then, and the view gets the state of the dump's LSN.
+`tidemark.lsn()` goes by the id of the last publishing transaction, which a younger server has not come to. It would have given null, and the view would have been filled with no rows. So it makes the same exception.
+A restore in several transactions goes on after errors, so its `REFRESH` is still refused. All else is restored then.
 
-**Test.** `dump_with_a_users_materialized_view_does_not_restore` in `it/known-issues/dumps_of_a_replica.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `RestoredObjectsTest`.

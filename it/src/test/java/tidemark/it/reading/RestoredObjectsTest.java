@@ -1,6 +1,7 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.reading.RestoredDatabaseTest.run;
 
 import java.io.IOException;
@@ -8,7 +9,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.it.fixture.OwnRoles;
+import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.Tools;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
 
 /** A replica that is restored from a dump gives each role what it gave it before. */
@@ -67,6 +71,55 @@ class RestoredObjectsTest {
       assertThat(bank.as("ann", "SELECT secret()")).isEqualTo("42501");
       assertThat(bank.as("ann", "SELECT proowner::regrole FROM pg_proc WHERE proname = 'twice'"))
           .isEqualTo("app");
+
+      restoresWithItsDatabase(bank, folder);
+      restoresInOneTransactionOnANewServer(bank, folder);
+    }
+  }
+
+  /** The script makes the database read-only, and then connects to it. */
+  private static void restoresWithItsDatabase(OwnRoles bank, Path folder)
+      throws IOException, InterruptedException {
+    String isReadOnly = "SHOW default_transaction_read_only";
+    bank.replica().execute("ALTER ROLE postgres IN DATABASE bank SET work_mem = '5MB'");
+    assertThat(bank.as("postgres", isReadOnly + "; SHOW work_mem")).isEqualTo("5MB,on");
+    bank.replication().run().kill();
+    String dump = "--file=" + folder.resolve("script");
+    run(folder, Tools.require("pg_dump").toString(), "--create", dump, bank.replica().uri());
+    Database other = bank.site().servers().get(0).postgres().database("postgres");
+    other.execute("DROP DATABASE bank WITH (FORCE)");
+
+    run(folder, "env", "PGOPTIONS=", Tools.require("psql").toString(), "--no-psqlrc", "--set=ON_ERROR_STOP=1", dump, other.uri());
+
+    bank.replication().run().restart();
+    bank.replication().awaitOpen();
+    assertThat(bank.as("postgres", "TABLE exposure")).isEqualTo("10");
+    assertThat(bank.as("postgres", isReadOnly + "; SHOW work_mem")).isEqualTo("5MB,on");
+  }
+
+  /** That server has not come to the transaction that published last. */
+  private static void restoresInOneTransactionOnANewServer(OwnRoles bank, Path folder)
+      throws IOException, InterruptedException {
+    bank.replica()
+        .execute(
+            """
+            CREATE MATERIALIZED VIEW loan_count AS SELECT count(*) FROM loans; ALTER MATERIALIZED VIEW loan_count OWNER TO ann;
+            DO 'BEGIN FOR i IN 1..3000 LOOP BEGIN UPDATE limits SET amount = amount; EXCEPTION WHEN no_data_found THEN END; END LOOP; END'
+            """);
+    bank.migrate("INSERT INTO loans VALUES (2)");
+    String dump = "--file=" + folder.resolve("script");
+    run(folder, Tools.require("pg_dump").toString(), dump, bank.replica().uri());
+    try (Postgres server = Servers.small(Version.OLDEST)) {
+      Database restored = server.createDatabase("bank");
+      bank.replica()
+          .rows("SELECT format('CREATE ROLE %I', rolname) FROM pg_roles WHERE oid >= 16384")
+          .forEach(restored::execute);
+      restored.execute("GRANT pg_read_all_data TO tidemark_views");
+
+      run(folder, Tools.require("psql").toString(), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--single-transaction", dump, restored.uri());
+
+      assertThat(restored.value("TABLE loan_count")).isEqualTo("2");
+      assertThat(refusal(restored, "SET check_function_bodies = off; TABLE loans")).isEqualTo("40001");
     }
   }
 }

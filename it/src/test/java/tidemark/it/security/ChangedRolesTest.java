@@ -178,6 +178,23 @@ class ChangedRolesTest {
   }
 
   @Test
+  void aRevokedMemberSetsNoRoleThatAViewAsksFor() {
+    createRole("wealth", "");
+    createRole("wanda", "IN ROLE wealth");
+    bank.migrate(
+        GRANTED.formatted("estates", "app")
+            + "; CREATE VIEW own_estates AS SELECT id FROM estates WHERE pg_has_role('wealth', 'MEMBER'); GRANT SELECT ON own_estates TO PUBLIC");
+    String asWealth = "SET ROLE wealth; TABLE own_estates";
+    bank.await("wanda", asWealth, "1");
+
+    bank.source().execute("REVOKE wealth FROM wanda");
+    bank.migrate("INSERT INTO estates VALUES (2)");
+
+    assertThat(bank.as("wanda", asWealth)).isEqualTo(DENIED);
+    assertThat(bank.as("wanda", "SELECT count(*) FROM own_estates")).isEqualTo("0");
+  }
+
+  @Test
   void aSettingForAllDatabasesDoesNotComeBack() {
     createRole("erin", "; ALTER ROLE erin SET app.desk = 2");
     bank.migrate(LIMITED.formatted("swaps"));

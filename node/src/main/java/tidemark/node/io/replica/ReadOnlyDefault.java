@@ -27,8 +27,8 @@ public final class ReadOnlyDefault {
           "IS NULL AND to_regclass('tidemark.promotion') IS NULL",
           "SET default_transaction_read_only = on");
 
-  /** The statement that takes that back. */
-  public static final String RESET = change("IS TRUE", "RESET default_transaction_read_only");
+  /** The statement that takes that back, and the {@link RestoreExemption} too. */
+  public static final String RESET = change("IS TRUE", "RESET default_transaction_read_only") + "; " + RestoreExemption.RESET;
 
   private ReadOnlyDefault() {}
 

@@ -73,6 +73,15 @@ CREATE TABLE tidemark.consistent (
   gate_term int4 NOT NULL DEFAULT 0, unwaited_lsn int8 NOT NULL DEFAULT 0) WITH (vacuum_truncate = off);
 CREATE INDEX ON tidemark.consistent (writer);
 
+-- Whether this transaction is restoring the database from a dump. It has had no error, so when it comes to refresh the
+-- users' materialized views it has all the dump's rows.
+CREATE FUNCTION tidemark.is_own_restore() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN NOT current_setting('check_function_bodies')::bool AND EXISTS (
+    SELECT FROM pg_type WHERE oid = to_regtype('tidemark.consistent') AND xmin = pg_current_xact_id_if_assigned()::xid);
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark.is_own_restore TO PUBLIC;
+
 -- An old snapshot keeps hundreds of versions of that row for each second of its life. The index on "writer", the id of
 -- the updating transaction, leads every snapshot, old or new, straight to the one that it sees.
 CREATE FUNCTION tidemark.lsn() RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE SET enable_sort = off AS $$
@@ -82,6 +91,9 @@ BEGIN
   SELECT lsn INTO seen FROM tidemark.consistent
   WHERE writer OPERATOR(pg_catalog.<) pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) ORDER BY writer DESC
   LIMIT 1;
+  IF NOT FOUND THEN
+    SELECT lsn INTO seen FROM tidemark.consistent WHERE tidemark.is_own_restore(); -- Its writer is another server's.
+  END IF;
   RETURN CASE WHEN current_setting('tidemark.as_of', true) <> '' OR current_setting('tidemark.confirmed', true) IS NOT NULL
     THEN tidemark.as_of_lsn(seen) ELSE seen END;
 END $$;
@@ -222,7 +234,9 @@ CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_l
 
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness)) THEN
+  IF EXISTS (
+      SELECT FROM tidemark.serving
+      WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness) OR tidemark.is_own_restore()) THEN
     PERFORM tidemark.require_followed(above, below) FROM tidemark.unfollowed;
     PERFORM tidemark.admit_role(name) FROM tidemark.doubtful_role;
     PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;

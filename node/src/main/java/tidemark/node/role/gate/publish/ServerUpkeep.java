@@ -16,6 +16,7 @@ import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.ReadOnlyDefault;
+import tidemark.node.io.replica.RestoreExemption;
 import tidemark.node.io.replica.ServerDifferences;
 import tidemark.node.io.replica.ServerDifferences.Difference;
 import tidemark.node.io.replica.view.FreedColumns;
@@ -32,6 +33,7 @@ public final class ServerUpkeep {
   private final Supplier<DatabaseSettings> sourceSettings;
   private final Session session;
   private final Accepted accepted;
+  private final boolean hasReaders;
   private final ServerDifferences server;
   private DatabaseSettings carried = DatabaseSettings.UNKNOWN;
   private long checkedNanos;
@@ -52,6 +54,7 @@ public final class ServerUpkeep {
     this.sourceSettings = sourceSettings;
     this.session = session;
     accepted = config.accepted();
+    hasReaders = site.heads().isEmpty() || site.heads().contains(uri);
     server = new ServerDifferences(accepted, site, uri, session);
     RestoredPrivileges.renew(session, uri);
     session.execute("SELECT tidemark_data.turn_jit_off()");
@@ -84,6 +87,9 @@ public final class ServerUpkeep {
   }
 
   private void run() throws SQLException {
+    if (hasReaders) {
+      session.execute(RestoreExemption.SET);
+    }
     List<Difference> found = new ArrayList<>(server.own());
     DatabaseSettings wanted = sourceSettings.get().withoutLowIsolation();
     if (!wanted.equals(carried)) {

@@ -50,13 +50,11 @@ BEGIN
   IF remedy IS NOT NULL AND NOT tidemark.is_own_session() THEN
     RAISE 'permission denied for role %, which has rights or settings here that it has lost on the source', quote_ident(role) USING ERRCODE = '42501',
       HINT = 'Have an administrator run this on the replica: ' || remedy;
-  ELSIF (SELECT NOT memberships -> current_setting('role') ? 'set' FROM tidemark.source_roles WHERE name = role) OR EXISTS (
-      -- Any other role that has extra members has no grants; see heirs_of().
-      SELECT FROM tidemark.extra_memberships e JOIN tidemark.source_roles r ON r.name = e.role
-      WHERE (e.role, e.member) = (current_setting('role')::name, admit_role.role)
-        AND (r.superuser OR 'pg_read_all_data' = ANY (r.member_of) OR tidemark.bypasses_row_security(r.name))) THEN
+  ELSIF coalesce(
+      (SELECT NOT memberships -> current_setting('role') ? 'set' FROM tidemark.source_roles WHERE name = role),
+      EXISTS (SELECT FROM tidemark.extra_memberships e WHERE (e.role, e.member) = (current_setting('role')::name, admit_role.role))) THEN
     RAISE 'permission denied to set role %', quote_ident(current_setting('role')) USING ERRCODE = '42501',
-      DETAIL = format('On the source, %I lacks the SET option for it.', role), HINT = 'Run RESET ROLE.';
+      DETAIL = format('On the source, %I is no member of it, or lacks the SET option.', role), HINT = 'Run RESET ROLE.';
   END IF;
 END $$;
 
