@@ -8,7 +8,7 @@ and a head [took old roles back](bugs/a-head-takes-old-roles-from-a-copy-that-wa
 
 1. The look that commits wait for has the roles' fingerprint, in the same round trip. The physical decoder asks for a look when a commit invalidates a shared catalog's cache, or roles' settings.
 2. Capture numbers a changed set and writes it to ZooKeeper, before the look lets any commit go (`RoleRecorder`). The poll stays, for an idle source.
-3. The next report of watermarks carries the set to the gate. A new gate reads it from ZooKeeper (`StoredRoles`).
+3. The next report of watermarks carries the set to the gate. A new gate reads it from ZooKeeper (`StoredRoles`), and [again until capture has reached it](bugs/a-new-gate-could-publish-ahead-of-the-roles.md).
 4. The session that publishes stores the set first (`RoleDelivery`). If it differs, the next LSN is published together with the grants and settings that go by it.
 
 Roles are thus never behind the LSN. They can be ahead of it, as before: a site that lags or is paused gets a revocation at once.
@@ -39,6 +39,5 @@ That is from reading PostgreSQL's code. A look comes at just that moment, so the
 
 ## Not done
 
-- A change of roles in the moment in which a gate takes over. If the workers still apply later commits for the old gate, the new one can publish those before capture has reached it. That is from reading.
 - **Owners.** A look sees that a table has another owner, but not whether a report of that lies in the backlog. Acting early would refuse the former owner before an ordinary `ALTER TABLE ... OWNER TO` is published.
   So [`REASSIGN OWNED` is still late](bugs/a-former-owner-reads-later-commits.md).

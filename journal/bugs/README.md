@@ -24,7 +24,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
 | Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
-| Stop | [A backup of a replica by `pg_dumpall`, or with `--create`, restores nothing](a-dump-with-its-database-restores-nothing.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
 | Stop | [A column with `COLLATE "default"` conflicts with another collation on a head](default-collation-conflicts-on-a-head.md) |
 | Stop | [A copy that capture missed on its return needs an operator, if it must be rebuilt before it has caught up](a-copy-that-capture-missed-on-its-return-needs-an-operator.md) |
@@ -36,7 +35,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
-| Stop | [A replica's dump with a user's materialized view does not restore in one transaction](dump-with-a-users-materialized-view-does-not-restore.md) |
 | Stop | [A row that fills its page holds every table](a-row-that-fills-its-page-holds-every-table.md) |
 | Stop | [A second site needs an operator if the node and the first copy are lost, and the source has no record either](second-site-needs-an-operator-if-the-source-has-no-record-either.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
@@ -53,6 +51,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [The lowest `interval` closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
+| Stop | [With `plain-role`, a dump with `--create` restores nothing](a-plain-roles-dump-with-its-database-restores-nothing.md) |
 | Stop | [With `plain-role`, a table's view that was given to a superuser stops the site](a-view-given-to-a-superuser-stops-a-plain-roles-site.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Stop | [Without a superuser, tables stay closed after the source moves an extension](plain-role-cannot-follow-a-moved-extension.md) |
@@ -464,6 +463,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A member of `pg_read_all_data` on the replica can read staged rows of a table with row security](a-reader-of-all-data-sees-staged-rows.md) |
 | Security | [A migration undid a `REVOKE` on a replica with default privileges](default-privileges-undid-a-revoke.md) |
 | Security | [A mistyped connection string showed its password, or named a local database](a-mistyped-connection-string-showed-its-password.md) |
+| Security | [A new gate could publish commits ahead of the roles](a-new-gate-could-publish-ahead-of-the-roles.md) |
 | Security | [A new role under a renamed owner's name passed row security for ten minutes](a-new-role-took-a-renamed-owners-exemption.md) |
 | Security | [A note could be read from another role's sequence, with the installer's rights](a-note-could-be-read-from-a-strangers-sequence.md) |
 | Security | [A placeholder's grant to `PUBLIC` could reach another table's view](a-placeholders-grant-could-reach-another-tables-view.md) |
@@ -497,6 +497,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A revoked intermediate authority was accepted if `root.crt` had it](a-revoked-intermediate-in-root-crt-was-accepted.md) |
 | Security | [A revoked member could still set a role that reads all data](a-revoked-member-could-set-a-strong-role.md) |
 | Security | [A revoked member could still set a role with `BYPASSRLS`, or `pg_read_all_data` itself](a-revoked-member-could-set-a-role-that-bypasses-row-security.md) |
+| Security | [A revoked member could still set an ordinary role, and a view showed it that role's rows](a-revoked-member-could-set-a-role-that-a-view-asks-for.md) |
 | Security | [A role read later commits for a moment after it had lost a membership](changes-of-roles-arrive-after-later-commits.md) |
 | Security | [A role with `CREATEROLE` could have `verify` run its code as a superuser](a-role-named-tidemark-views-was-trusted.md) |
 | Security | [A role's old setting came back after the source had reset it](a-reset-setting-of-a-role-came-back.md) |
@@ -574,6 +575,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [A `GRANT` on the replica failed while a definition was tried again](a-grant-on-the-replica-failed-beside-a-retry.md) |
 | Stop | [A `REVOKE` from one role stopped other roles' views from before a schema change](a-revoke-stops-other-roles-views-on-a-former-view.md) |
+| Stop | [A backup of a replica by `pg_dumpall`, or with `--create`, restores nothing](a-dump-with-its-database-restores-nothing.md) |
 | Stop | [A batch that took over two minutes was tried again for ever](slow-batch-is-tried-again-for-ever.md) |
 | Stop | [A batch whose table had left the selection stopped the site for good](a-batch-on-a-table-that-had-left-stopped-the-site.md) |
 | Stop | [A bookie leaked ZooKeeper sessions during an outage](a-bookie-leaked-zookeeper-sessions.md) |
@@ -651,6 +653,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A replica from a backup waited for an operator if the data directory was lost too](an-old-replica-without-a-directory-waited-for-an-operator.md) |
 | Stop | [A replica with a disk from before the queues were rebuilt ended the node at every start](replica-from-before-the-queues-ended-the-node.md) |
 | Stop | [A replica's backup from before a drill was not rebuilt](a-backup-from-before-a-drill-was-not-rebuilt.md) |
+| Stop | [A replica's dump with a user's materialized view does not restore in one transaction](dump-with-a-users-materialized-view-does-not-restore.md) |
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
 | Stop | [A restored head could not redefine a view whose column asks for the default collation](a-restored-head-could-not-redefine-a-view.md) |
 | Stop | [A role in another encoding stopped capture](a-role-in-another-encoding-stopped-capture.md) |
@@ -679,6 +682,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A table that closed during a sync kept the whole site closed](a-table-that-closed-during-a-sync-closed-the-site.md) |
 | Stop | [A table that had become a view stopped a switchover behind the fence](a-table-that-became-a-view-stopped-a-switchover.md) |
 | Stop | [A table that its refills kept locked was never resynced](a-table-that-its-refills-kept-locked-was-never-resynced.md) |
+| Stop | [A table that lost its row security was denied while its parent or partition kept some](a-table-without-row-security-was-denied-for-its-family.md) |
 | Stop | [A table that was dropped during the checks crashed `promote`](a-table-dropped-during-the-checks-crashed-promote.md) |
 | Stop | [A table that was often truncated was never resynced](a-table-that-was-often-truncated-was-never-resynced.md) |
 | Stop | [A table whose key's index had another collation than its column stayed closed](key-with-another-collation-stays-closed.md) |

@@ -159,6 +159,21 @@ class ReplacedObjectsTest {
   }
 
   @Test
+  void aTableThatLosesItsRowSecurityIsReadThoughItsFamilyKeepsSome() {
+    bank.migrate(
+        PARENT.formatted("claims")
+            + "; GRANT SELECT ON claims_0 TO analyst; ALTER TABLE claims ENABLE ROW LEVEL SECURITY; ALTER TABLE claims_0 ENABLE ROW LEVEL SECURITY");
+    String counts = "SELECT concat((SELECT count(*) FROM claims), ' ', count(*)) FROM claims_0";
+    assertThat(bank.as("analyst", counts)).isEqualTo("0 0");
+
+    bank.migrate("ALTER TABLE claims_0 DISABLE ROW LEVEL SECURITY");
+    assertThat(bank.as("analyst", counts)).isEqualTo("0 20000");
+    bank.migrate(
+        "ALTER TABLE claims_0 ENABLE ROW LEVEL SECURITY; ALTER TABLE claims DISABLE ROW LEVEL SECURITY");
+    assertThat(bank.as("analyst", counts)).isEqualTo("20000 0");
+  }
+
+  @Test
   void aPolicyOnAColumnWithACatalogsNameIsCarried() {
     bank.migrate(
         """

@@ -89,7 +89,15 @@ class RestoredObjectsTest {
     Database other = bank.site().servers().get(0).postgres().database("postgres");
     other.execute("DROP DATABASE bank WITH (FORCE)");
 
-    run(folder, "env", "PGOPTIONS=", Tools.require("psql").toString(), "--no-psqlrc", "--set=ON_ERROR_STOP=1", dump, other.uri());
+    run(
+        folder,
+        "env",
+        "PGOPTIONS=",
+        Tools.require("psql").toString(),
+        "--no-psqlrc",
+        "--set=ON_ERROR_STOP=1",
+        dump,
+        other.uri());
 
     bank.replication().run().restart();
     bank.replication().awaitOpen();
@@ -116,10 +124,18 @@ class RestoredObjectsTest {
           .forEach(restored::execute);
       restored.execute("GRANT pg_read_all_data TO tidemark_views");
 
-      run(folder, Tools.require("psql").toString(), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--single-transaction", dump, restored.uri());
+      run(
+          folder,
+          Tools.require("psql").toString(),
+          "--no-psqlrc",
+          "--set=ON_ERROR_STOP=1",
+          "--single-transaction",
+          dump,
+          restored.uri());
 
       assertThat(restored.value("TABLE loan_count")).isEqualTo("2");
-      assertThat(refusal(restored, "SET check_function_bodies = off; TABLE loans")).isEqualTo("40001");
+      assertThat(refusal(restored, "SET check_function_bodies = off; TABLE loans"))
+          .isEqualTo("40001");
     }
   }
 }

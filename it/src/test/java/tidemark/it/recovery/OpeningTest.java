@@ -21,11 +21,15 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
+import tidemark.node.io.cluster.Znodes;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.definitions.RoleSet;
 
 /** A server that answers has the definitions and roles of its LSN, whichever way it has opened. */
 class OpeningTest {
@@ -217,6 +221,40 @@ class OpeningTest {
           .isEqualTo("42501");
       replication.awaitRows(head.database(), "TABLE secret", "7");
       assertThat(head.database().value("SHOW intervalstyle")).isEqualTo("iso_8601");
+    }
+  }
+
+  /** The test writes what a capture would that still reports to the former gate. */
+  @SideBySide
+  @Test
+  void aNewGateHasTheRolesOfAllThatWorkersAppliedForTheFormerOne() throws Exception {
+    ClusterShape shape = ClusterShape.parse("coordination+queue+gate,capture,apply");
+    try (Postgres sourceServer = Site.smallServer();
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            Replication.between(
+                sourceFor(site, sourceServer, SECRET), site, it -> it.shape(shape))) {
+      LocalCluster cluster = replication.cluster();
+      Database replica = replication.replica();
+      replication.catchUp();
+      cluster.nodes().forEach(ChildProcess::kill);
+      String term = replica.value("SELECT gate_term FROM tidemark.consistent");
+      cluster.nodesWith("gate").get(0).restart();
+      replication.awaitRows(
+          replica, "SELECT gate_term > %s FROM tidemark.consistent".formatted(term), "t");
+
+      try (ZooKeeperSession zooKeeper = new ZooKeeperSession(cluster.config())) {
+        zooKeeper.awaitConnection();
+        RoleSet read = zooKeeper.await(Znodes.ROLES, RoleSet.class);
+        String renamed = read.json().replace("auditors", "inspectors");
+        zooKeeper.write(Znodes.ROLES, new RoleSet(read.queues(), read.version() + 1, renamed));
+      }
+      cluster.nodesWith("apply").get(0).restart();
+
+      replication.awaitRows(
+          replica,
+          "SELECT 'inspectors' = ANY (member_of) FROM tidemark.source_roles WHERE name = 'analyst'",
+          "t");
     }
   }
 

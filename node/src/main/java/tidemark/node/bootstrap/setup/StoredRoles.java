@@ -15,6 +15,7 @@ public final class StoredRoles {
   private final ZooKeeperSession zooKeeper;
   private final long queues;
   private final AtomicReference<RoleSet> latest = new AtomicReference<>(RoleSet.NONE);
+  private volatile boolean isFed;
 
   public StoredRoles(ZooKeeperSession zooKeeper, Setup setup) throws Exception {
     queues = setup.queues();
@@ -31,6 +32,17 @@ public final class StoredRoles {
     if (!reported.json().isEmpty()) {
       keepIfLater(reported);
     } else if (reported.version() > latest().version()) {
+      read();
+    }
+    isFed = true;
+  }
+
+  /**
+   * For the gate, before it takes progress that a former gate may have allowed. Until capture
+   * reports to this one, it may still have been reporting later commits and roles there.
+   */
+  public void catchUp() throws Exception {
+    if (!isFed) {
       read();
     }
   }

@@ -28,7 +28,8 @@ public final class ReadOnlyDefault {
           "SET default_transaction_read_only = on");
 
   /** The statement that takes that back, and the {@link RestoreExemption} too. */
-  public static final String RESET = change("IS TRUE", "RESET default_transaction_read_only") + "; " + RestoreExemption.RESET;
+  public static final String RESET =
+      change("IS TRUE", "RESET default_transaction_read_only") + "; " + RestoreExemption.RESET;
 
   private ReadOnlyDefault() {}
 

@@ -5,8 +5,9 @@ import tidemark.node.base.postgres.Sql;
 /**
  * Lets a superuser restore a dump that creates its database. That dump sets the {@link
  * ReadOnlyDefault}, and then connects. So each superuser gets the opposite setting for this
- * database, at index 0 of its {@code setconfig}: {@code pg_dump} prints the whole array, and a login
- * reads it from index 1. A restore makes that an ordinary setting, which is known by its spelling.
+ * database, at index 0 of its {@code setconfig}: {@code pg_dump} prints the whole array, and a
+ * login reads it from index 1. A restore makes that an ordinary setting, which is known by its
+ * spelling.
  */
 public final class RestoreExemption {
   private static final String ENTRY = "'default_transaction_read_only=fAlSe'::text";

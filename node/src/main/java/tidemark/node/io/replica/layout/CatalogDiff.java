@@ -109,7 +109,9 @@ public final class CatalogDiff {
   }
 
   private boolean hasOtherLimits(int relation) {
-    return !before.limits().on(relation).equals(after.limits().on(relation));
+    return !before.limits().on(relation).equals(after.limits().on(relation))
+        || before.limits().hasOwnRowSecurity(relation)
+            != after.limits().hasOwnRowSecurity(relation);
   }
 
   private boolean changesItsParents(int member) {

@@ -496,11 +496,8 @@ public final class ReaderViews {
   private String note(int id, View view, Lsn since) {
     record Limits(String table, List<ReadLimit> limits, boolean ownRowSecurity) {}
     ReadLimits all = diff.after().limits();
-    boolean ownRowSecurity =
-        all.declared().containsKey(id)
-            && all.declared().get(id).limits().stream()
-                .anyMatch(limit -> limit.kind() == ReadLimit.Kind.ROW_SECURITY);
-    Limits limits = new Limits(view.schema() + "." + view.name(), all.on(id), ownRowSecurity);
+    Limits limits =
+        new Limits(view.schema() + "." + view.name(), all.on(id), all.hasOwnRowSecurity(id));
     return "; SELECT tidemark_data.note_view(%d, %s, %d, %s)"
         .formatted(
             id,

@@ -211,6 +211,7 @@ public final class CopyConnection {
       session.unmarkCurrent();
     }
     highest = highest.max(first.consistent().lsn());
+    term.roles().catchUp();
     session.takeRolesFrom(term.roles()::latest);
     controller.post(
         new CopyEvent.Connected(
