@@ -38,15 +38,15 @@ def lose_source_after(rig, statement, table, known):
 @expected_to_fail("promotion-runs-a-function-whose-name-is-computed", fails_with="ran as a superuser")
 @case()
 def promotion_runs_a_function_whose_name_is_computed(rig):
-    """A superuser's partition key calls a superuser's function, which puts the name of an ordinary role's together."""
+    """A superuser's materialized view reads a child table. Its check calls a superuser's function, which puts the name of an ordinary role's together."""
     rig.follow("""CREATE ROLE mallory; CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
           IF current_setting('is_superuser')::bool AND current_user = 'postgres' THEN RAISE LOG 'run as a %', 'superuser'; END IF;
           RETURN true; END $$;
         ALTER FUNCTION allowed OWNER TO mallory;
-        CREATE FUNCTION wanted(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT public.allo' || 'wed()'; RETURN true; END $$;
-        CREATE TABLE accounts (id int) PARTITION BY LIST (wanted(id)); CREATE TABLE open PARTITION OF accounts FOR VALUES IN (true);
-        INSERT INTO accounts VALUES (1)""")
-    promote(rig)
+        CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT public.allo' || 'wed()'; RETURN true; END $$;
+        CREATE TABLE ledgers (id int); CREATE TABLE past (CHECK (wanted())) INHERITS (ledgers);
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM ledgers WHERE id > 0""")
+    promote(rig, "--accept=without:the stored rows of materialized view public.total")
     assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
 
 

@@ -216,19 +216,3 @@ def emptied_site_with_a_retired_copy_down(rig):
     chosen.wipe()
     assert eventually(lambda: attempt(chosen, "SELECT setup IS NOT NULL FROM tidemark_data.setup") == [(True,)], 180), "the set-up has failed"
     assert rig.reaches(rig.head, 30), "the emptied site stays closed"
-
-
-@expected_to_fail("a-promotion-cannot-do-without-its-chosen-copy", fails_with="the peer cannot be promoted: .*cannot choose other copies")
-@case(Cluster, servers="head a b c d", sites="sites.main.heads = [{head}]\nsites.main.shards = [[{a}, {b}], [{c}, {d}]]")
-def chosen_copy_is_lost_in_a_promotion(rig):
-    """The copy that has gathered two shards dies for good before it has had a write. The others have every row."""
-    rig.follow()
-    assert rig.command("verify")[0] == 0, "the set-up has failed"
-    rig.kill()
-    rig.source.stop()
-    shutil.rmtree(rig.folder / "one")
-    code, said = rig.command("promote", "--yes", "--source-lost", timeout=300)
-    assert code == 0, f"the set-up has failed: {said}"
-    next(copy for copy in (rig.a, rig.b, rig.c, rig.d) if copy.sql("SELECT to_regclass('tidemark.gathering')")[0][0]).stop()
-    code, said = rig.command("promote", "--yes", "--source-lost", "--others-stopped", timeout=300)
-    assert code == 0, f"the peer cannot be promoted: {' '.join(said.split())[-300:]}"

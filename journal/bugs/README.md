@@ -46,7 +46,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
 | Stop | [After the first switchover with an offset, waiting for an earlier LSN times out](waiting-for-an-lsn-from-before-an-offset-times-out.md) |
 | Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
-| Stop | [If a chosen copy dies late in the promotion of several shards, no command promotes its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [The lowest `interval` closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
@@ -740,6 +739,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Frames above the gate kept the bookie's disk full](frames-above-the-gate-keep-the-disk-full.md) |
 | Stop | [Frames that were all applied kept the bookie's disk full](applied-frames-kept-the-disk-full.md) |
 | Stop | [Half a replay skipped a barrier after the queues were lost](half-a-replay-skipped-a-barrier-after-the-queues-were-lost.md) |
+| Stop | [If a chosen copy died in a promotion, no command promoted its peer](a-promotion-cannot-do-without-its-chosen-copy.md) |
 | Stop | [Index builds on the source kept a sync from ever creating its tables](index-builds-keep-a-sync-from-creating-its-tables.md) |
 | Stop | [Intact shards were emptied and refilled with one that only lacked frames](intact-shards-were-refilled-with-one-that-lacked-frames.md) |
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |

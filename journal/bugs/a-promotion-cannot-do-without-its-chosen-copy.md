@@ -1,6 +1,6 @@
-# If a chosen copy dies late in the promotion of several shards, no command promotes its peer
+# If a chosen copy died in a promotion, no command promoted its peer
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,11 +8,10 @@ Open. Stop.
 
 **Cause.** The decision is stored on all servers, and names the chosen ones. The command cannot know whether one that is away has taken writes.
 
-**What is fixed.** `promote --source-lost --others-stopped` takes the decision back and decides again (`LostChoice`), as long as no server that is left has been rewound. With one shard that always holds.
-Whatever the lost copy took as writes is gone. `ReplicaRemainsTest.thePeerOfALostChosenCopyIsPromotedOnlyOnTheOperatorsWord` has that.
+**Fix.** `promote --source-lost --others-stopped` is the operator's word that it is gone (`LostChoice`). As long as no server that is left has been rewound, the command decides again. With one shard that always holds.
+Later the final LSN stands, and a peer takes the lost copy's place, as the primary or as a shard whose rows are still to be gathered. Whatever the lost copy took as writes is gone.
 
-**What is left.** With several shards, the command refuses once another shard has been rewound. It would have to keep the final LSN, which the peer may not have reached, and to plan the gathering anew. That was not built.
+**Limits.** After a rewind the command refuses a peer that has not reached the final LSN, as it refuses any copy below what readers may have seen. It also refuses one with a closed table, whose other parts have been changed by then,
+and the loss of several shards' copies at once in the middle of the gathering.
 
-**How to avoid it.** Bring the copy back, or promote another site.
-
-**Test.** `chosen_copy_is_lost_in_a_promotion` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ReplicaRemainsTest.thePeerOfALostChosenCopyIsPromotedOnlyOnTheOperatorsWord`, `ShardedPromotionTest.peersTakeThePlacesOfChosenCopiesThatAreLostLate`

@@ -17,7 +17,10 @@ keeps from `PUBLIC` has the extension's own privileges until the conversion has 
 **What is fixed.** If any role with fewer rights owns something, a superuser's index, refresh or validation of a check is left out and listed when it can reach `EXECUTE`, `ts_stat` or their like (`QueryReach`).
 The operator runs it by hand, after which an index counts as made. A planned promotion says so [before it stops the source](a-word-in-a-comment-kept-a-promoted-table-closed.md). `UsersCodeTest.aSuperusersQueryInAStringIsLeftToTheOperator` has that.
 
-**What is left.** A partition key, without which the table would be missing; a check that PostgreSQL evaluates as it alters the table; other languages' ways to run a string; and the lesser gaps above.
+A partition key cannot be left out, so its table is lent to `pg_checkpoint`, a role with next to no rights, for each step (`OwnerRights.lendOpenEndedKeys`; the same test). If its function needs more, the partitions stay plain tables until
+that role is granted it and the command is run again, and a foreign key to such a table is left to the operator. The ways of PL/Perl, PL/Tcl and PL/Python to run a string count too.
+
+**What is left.** A check that PostgreSQL evaluates as it plans a query of the table's parent. Lending every such table would leave out the foreign keys to it. With `plain-role`, no key is lent. And the lesser gaps above.
 
 **How to avoid it.** Let no superuser's table or function call a function that an ordinary role owns, or read such a role's table in those ways. Keep untrusted users out of the replica while it is promoted.
 

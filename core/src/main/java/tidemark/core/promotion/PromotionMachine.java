@@ -80,13 +80,11 @@ public final class PromotionMachine {
     all().stream()
         .filter(server -> server != primary)
         .forEach(server -> remaining.add(new Action(Kind.RETIRE, server)));
-    if (phases.get(primary).isBefore(PromotionPhase.PLANNED)) {
-      // The primary comes last, so that its phase stands for all.
-      List<Integer> copies = Stream.concat(donors.stream(), Stream.of(primary)).toList();
-      remaining.add(new Action(Kind.BRING_CONTENTS, primary));
-      addBefore(PromotionPhase.REWOUND, Kind.REWIND, copies);
-      addBefore(PromotionPhase.PLANNED, Kind.PLAN, copies);
-    }
+    // The primary comes last. Only a peer that has replaced a lost donor can be behind it.
+    List<Integer> copies = Stream.concat(donors.stream(), Stream.of(primary)).toList();
+    addBefore(PromotionPhase.PLANNED, Kind.BRING_CONTENTS, List.of(primary));
+    addBefore(PromotionPhase.REWOUND, Kind.REWIND, copies);
+    addBefore(PromotionPhase.PLANNED, Kind.PLAN, copies);
     remaining.add(new Action(Kind.GATHER, primary));
     remaining.add(new Action(Kind.CONVERT, primary));
     addBefore(PromotionPhase.OPEN, Kind.ANNOUNCE, List.of(primary));

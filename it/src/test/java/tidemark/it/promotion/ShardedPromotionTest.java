@@ -6,6 +6,7 @@ import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Copies.currentTable;
 import static tidemark.it.fixture.Replication.TIMEOUT;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.promotion.Promotions.assertWritable;
 import static tidemark.it.promotion.Promotions.promote;
@@ -15,8 +16,10 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.Pairing;
@@ -165,6 +168,68 @@ class ShardedPromotionTest {
       } finally {
         Files.deleteIfExists(first);
         Files.delete(second);
+      }
+    }
+  }
+
+  /** First a shard's copy is lost before its rows are gathered, and then the primary after that. */
+  @SideBySide
+  @Test
+  void peersTakeThePlacesOfChosenCopiesThatAreLostLate() throws IOException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 50)");
+    try (Pairing.Running running =
+        Pairing.OLD_TO_NEW_SHARDS.start(
+            source, 2, cluster -> cluster.plan(Map.of("public.t", "0-3")))) {
+      Replication replication = running.replication();
+      LocalCluster cluster = replication.cluster();
+      replication.catchUp();
+      awaitFollowing(cluster);
+      String file = "--config=" + cluster.configFile();
+      finish(cluster.command("pause", file), 0);
+      String lsn = "SELECT lsn FROM tidemark.consistent";
+      String reached = lsn + " WHERE lsn >= " + replication.replica().value(lsn);
+      running.copies().forEach(it -> eventually(() -> assertThat(it.rows(reached)).hasSize(1)));
+      replication.run().kill();
+      PathUtils.delete(cluster.dataFolder("run"));
+      List<Site.Server> copies = new ArrayList<>(running.site().orElseThrow().copies());
+      for (Database copy : running.copies()) {
+        copy.execute(
+            "ALTER TABLE %s ADD CONSTRAINT full_up CHECK (false) NOT VALID"
+                .formatted(currentTable(copy, "t")));
+      }
+      assertThat(finish(cluster.command("promote", "--yes", "--source-lost", file), 1))
+          .contains("stopped while copying");
+      running
+          .copies()
+          .forEach(
+              it ->
+                  it.execute("ALTER TABLE " + currentTable(it, "t") + " DROP CONSTRAINT full_up"));
+
+      for (String chosen :
+          List.of(
+              "notes IS NOT NULL AND to_regclass('tidemark.gathering') IS NULL",
+              "to_regclass('public.t') IS NOT NULL")) {
+        Site.Server lost =
+            copies.stream()
+                .filter(
+                    it ->
+                        !it.database()
+                            .rows("SELECT FROM tidemark.promotion WHERE " + chosen)
+                            .isEmpty())
+                .findAny()
+                .orElseThrow();
+        lost.postgres().halt();
+        copies.remove(lost);
+        assertThat(finish(cluster.command("promote", "--yes", "--source-lost", file), 1))
+            .contains("needs a server that is not there");
+
+        Database primary =
+            running.promoted(promote(cluster, "--source-lost", file, "--others-stopped"));
+
+        assertThat(primary.value("SELECT count(*), sum(k) FROM t")).isEqualTo("50|1275");
+        assertThat(refusal(primary, "INSERT INTO t VALUES (1)")).isEqualTo("23505");
       }
     }
   }

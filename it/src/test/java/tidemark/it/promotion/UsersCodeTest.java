@@ -86,7 +86,7 @@ class UsersCodeTest {
         """
         CREATE ROLE mallory;
         CREATE FUNCTION allowed() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
-          IF current_database() = 'replica' AND current_user <> 'mallory' THEN RAISE 'sprung'; END IF;
+          IF current_database() = 'replica' AND current_user NOT IN ('mallory', 'pg_checkpoint') THEN RAISE 'sprung'; END IF;
           RETURN true;
         END $$;
         CREATE TABLE notes (id int PRIMARY KEY, body tsvector); CREATE INDEX ON notes (id) WHERE allowed();
@@ -94,6 +94,8 @@ class UsersCodeTest {
         CREATE MATERIALIZED VIEW words AS SELECT * FROM ts_stat('SELECT body FROM public.notes');
         CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT public.allo' || 'wed()'; RETURN true; END $$;
         CREATE TABLE fees (id int CONSTRAINT fair CHECK (wanted())); CREATE TABLE accounts AS SELECT 1 AS id;
+        CREATE FUNCTION kind(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.wanted(); END';
+        CREATE TABLE loans (id int) PARTITION BY LIST (kind(id)); CREATE TABLE open PARTITION OF loans FOR VALUES IN (true); INSERT INTO loans VALUES (1);
         CREATE FUNCTION tidy(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1) -- cheap to execute';
         CREATE TABLE users (mail text); CREATE UNIQUE INDEX tidied ON users (tidy(mail));
         """
@@ -114,6 +116,10 @@ class UsersCodeTest {
           PromotionReport report = promote(replication.cluster(), "--source-lost", named);
 
           assertThat(report.text()).contains("public.few", "public.words").doesNotContain("sprung");
+          assertThat(
+                  replica.rows(
+                      "SELECT id, relowner::regrole FROM loans JOIN pg_class c ON c.oid = loans.tableoid"))
+              .containsExactly("1|postgres");
           replica.execute(
               "CREATE OR REPLACE FUNCTION allowed() RETURNS bool IMMUTABLE RETURN true", index);
           assertThat(promote(replication.cluster(), "--source-lost", named).text())

@@ -245,7 +245,7 @@ final class ReachableServers {
   }
 
   /** After a restore of the source, one LSN can mean different commits on different shards. */
-  private void checkOneHistory(List<SiteServer> shards) throws SQLException {
+  void checkOneHistory(List<SiteServer> shards) throws SQLException {
     for (SiteServer earlier : shards) {
       for (SiteServer later : shards) {
         if (!earlier.equals(later)

@@ -53,12 +53,14 @@ public final class ConversionPlanner {
     this.promotedTables = promotedTables;
     this.steps = steps;
     RowProofs proofs = RowProofs.on(session, promotedTables);
-    rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session), proofs.mayMark());
+    queries = new QueryReach(promotedTables);
+    rights =
+        new OwnerRights(
+            promotedTables, queries, OwnerRights.trustedRoles(session), proofs.mayMark());
     sharedSchemas = new SharedSchemas(session, promotedTables);
     ownObjects = new OwnObjects(session, promotedTables);
     standIns = new StandIns(session, promotedTables, steps);
     reach = new GrantReach(promotedTables);
-    queries = new QueryReach(promotedTables);
     definers = new DefinerRoutines(promotedTables, queries, proofs.mayMark(), steps);
     this.proofs = proofs;
     text = new SourceText(promotedTables, true);

@@ -32,20 +32,40 @@ final class OwnerRights {
 
   private static final String AS_CODE = ", code => true";
 
+  /** A role that every server has, and that may do nothing but ask for a checkpoint. */
+  private static final String NOBODY = "pg_checkpoint";
+
   private final PromotedTables promotedTables;
   private final Map<Integer, List<Author>> authors;
   private final Map<Integer, String> arguments = new HashMap<>();
   private final boolean isSuperuser;
 
   /** {@code trusted} are the roles that have Tidemark's rights on this server anyway. */
-  OwnerRights(PromotedTables promotedTables, Set<String> trusted, boolean isSuperuser) {
+  OwnerRights(
+      PromotedTables promotedTables, QueryReach queries, Set<String> trusted, boolean isSuperuser) {
     this.isSuperuser = isSuperuser;
     promotedTables.names().forEach(name -> arguments.put(name.owner(), name.arguments()));
     this.promotedTables = promotedTables;
     authors =
         promotedTables.all(Author.class).stream()
             .filter(author -> !trusted.contains(author.role()))
-            .collect(Collectors.groupingBy(Author::owner));
+            .collect(Collectors.groupingBy(Author::owner, HashMap::new, Collectors.toList()));
+    if (isSuperuser && !authors.isEmpty()) {
+      lendOpenEndedKeys(queries);
+    }
+  }
+
+  /**
+   * A partition key that runs a query in a string may call any role's code. Its table cannot be
+   * left to the operator, as an index is, so it is lent to a role without rights.
+   */
+  private void lendOpenEndedKeys(QueryReach queries) {
+    for (Relation table : promotedTables.all(Relation.class)) {
+      if (table.isPartitionedByExpression() && queries.isOpenEnded(table.partitionKey())) {
+        authors.putIfAbsent(
+            table.owner(), List.of(new Author(table.owner(), NOBODY, table.name(), false, "", "")));
+      }
+    }
   }
 
   static Set<String> trustedRoles(Session session) throws SQLException {

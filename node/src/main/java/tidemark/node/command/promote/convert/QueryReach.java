@@ -26,7 +26,7 @@ final class QueryReach {
   private static final Pattern RUNS_A_STRING =
       Pattern.compile(
           "(?is)\n"
-              + "AS \\$.*\\bEXECUTE\\b|\\b(ts_stat|ts_rewrite|(query|cursor|table|schema|database)_to_xml\\w*|crosstab\\d?|connectby|xpath_table)\"?\\s*\\(");
+              + "AS \\$.*\\b(EXECUTE|spi_(exec|query|prepare)\\w*|plpy\\.(cursor|prepare))\\b|\\b(ts_stat|ts_rewrite|(query|cursor|table|schema|database)_to_xml\\w*|crosstab\\d?|connectby|xpath_table)\"?\\s*\\(");
 
   private static final Pattern OTHER_LANGUAGE =
       Pattern.compile("\n LANGUAGE (?!\"?(plpg)?sql\"?\n)");

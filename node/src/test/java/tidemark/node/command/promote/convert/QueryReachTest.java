@@ -30,6 +30,8 @@ class QueryReachTest {
                 "PERFORM ts_stat('q');"))
         .allMatch(body -> runsAString("plpgsql", body));
     assertThat(runsAString("plpython3u", "# it's so\nplpy.execute('q')")).isTrue();
+    assertThat(runsAString("plpython3u", "plpy.cursor('q')")).isTrue();
+    assertThat(runsAString("plperl", "spi_exec_query('q');")).isTrue();
   }
 
   private static boolean runsAString(String language, String body) {
