@@ -746,6 +746,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Ledgers that were only on two lost disks stopped replication](ledgers-on-no-bookie-stopped-replication.md) |
 | Stop | [No ordinary role could read a head whose functions were not public by default](no-plain-role-could-read-a-hardened-head.md) |
 | Stop | [Nobody could log in to take a sealed source back](a-sealed-source-let-nobody-in.md) |
+| Stop | [On 18, an inherited `NOT NULL` stopped a switchover, or became the child's own](an-inherited-not-null-stopped-a-switchover.md) |
 | Stop | [On a promoted head, a `DELETE` of a parent's own rows failed](a-delete-of-a-parents-own-rows-failed.md) |
 | Stop | [On a promoted head, the word "only" in data slowed statements, and could fail a `COPY`](the-word-only-in-data-hurt-a-promoted-head.md) |
 | Stop | [One `GRANT ALL` on 18 stopped the way back to 15](the-way-back-to-15-stopped-after-grant-all.md) |

@@ -1,5 +1,5 @@
 -- Removes what a switchover refuses before it stops the source: typed tables, materialized views' stored rows, columns
--- that the replica keeps as text, and unlogged tables that have relatives, generated columns or users' types.
+-- that the replica keeps as text, virtual columns, and unlogged tables that have relatives, generated columns or users' types.
 DO $$
 DECLARE
   command text;
@@ -29,7 +29,10 @@ BEGIN
         OR EXISTS (
           SELECT FROM pg_attribute
           WHERE attrelid = c.oid
-            AND (atttypid IN (TABLE as_text) OR relpersistence = 'u' AND (attgenerated <> '' OR atttypid >= 16384)))))
+            AND (atttypid IN (TABLE as_text) OR attgenerated = 'v' OR relpersistence = 'u' AND (attgenerated <> '' OR atttypid >= 16384))))
+    UNION ALL
+    SELECT format('DROP TYPE IF EXISTS %s CASCADE', oid::regtype) FROM pg_type y
+    WHERE oid IN (TABLE as_text) AND (typtype = 'd' OR (SELECT relkind = 'c' FROM pg_class WHERE oid = y.typrelid)))
   LOOP
     EXECUTE command;
   END LOOP;

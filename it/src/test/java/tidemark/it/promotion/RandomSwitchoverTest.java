@@ -158,6 +158,8 @@ class RandomSwitchoverTest {
           // again.
           .map(statement -> statement.strip().replaceAll("NULL::[^,)]+", "NULL"))
           .filter(statement -> !statement.matches("(?s).*tidemark.*|COMMENT ON SCHEMA public .*"))
+          // Whether a child gets this depends on the order in which its parents are dumped.
+          .filter(statement -> !statement.endsWith("SET DEFAULT NULL"))
           // The dump has only the changes to the grants of the schema that began as "public".
           .filter(statement -> !statement.matches("(GRANT|REVOKE) \\S+ ON SCHEMA .*"))
           .toList();

@@ -273,6 +273,26 @@ class WayBackTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void inheritedNotNullConstraintsStaySoAndHoldNothingUp() {
+    try (Drill drill = new Drill(Postgres.Version.V18, Postgres.Version.V18)) {
+      drill.follow(
+          """
+          CREATE TABLE ledger (id int PRIMARY KEY, day int NOT NULL, desk int NOT NULL);
+          CREATE TABLE old (PRIMARY KEY (id)) INHERITS (ledger);
+          CREATE TABLE joined (LIKE ledger INCLUDING ALL); ALTER TABLE joined INHERIT ledger;
+          ALTER TABLE ledger DROP desk
+          """);
+
+      drill.switchOver("--no-verify");
+
+      String relaxed = "ALTER TABLE ledger ALTER day DROP NOT NULL; INSERT INTO %s (id) VALUES (1)";
+      assertThat(answer(drill.second(), "keeper", relaxed.formatted("old"))).isEmpty();
+      assertThat(answer(drill.second(), "keeper", relaxed.formatted("joined"))).isEqualTo("23502");
+    }
+  }
+
   private static String[] refusedAtFirst(Drill drill) {
     return PlannedPromotions.acceptance(finish(drill.beginSwitchover("--dry-run"), 1))
         .toArray(String[]::new);

@@ -458,6 +458,15 @@ WITH locked AS MATERIALIZED (
   FROM rel JOIN pg_attribute ON attrelid = oid WHERE NOT relispartition AND NOT attislocal AND NOT attisdropped
   GROUP BY oid, name
   UNION ALL
+  -- From 18 on, the same holds for a NOT NULL.
+  SELECT 'COMMENT', r.oid, min(c.oid), format('that NOT NULL constraints of %s are only inherited', name),
+    format(
+      $$UPDATE pg_constraint SET conislocal = false FROM pg_attribute WHERE conrelid = %L::regclass AND contype = 'n'
+        AND coninhcount > 0 AND (attrelid, attnum) = (conrelid, conkey[1]) AND attname = ANY (%L)$$,
+      name, array_agg(attname ORDER BY attnum))
+  FROM rel r JOIN pg_constraint c ON conrelid = r.oid JOIN pg_attribute ON (attrelid, attnum) = (conrelid, conkey[1])
+  WHERE NOT relispartition AND contype = 'n' AND NOT conislocal GROUP BY r.oid, name
+  UNION ALL
   SELECT 'COMMENT', s.oid, s.oid, 'the persistence of ' || s.name,
     format('ALTER SEQUENCE %s SET %s', s.name, CASE s.relpersistence WHEN 'u' THEN 'UNLOGGED' ELSE 'LOGGED' END)
   FROM seq s JOIN pg_class r ON r.oid = of WHERE s.oid {chosen} AND deptype = 'i' AND s.relpersistence <> r.relpersistence
