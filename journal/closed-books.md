@@ -34,7 +34,8 @@ The first version printed each column's collation by name. On a head `"default"`
 A new head or a rebuilt server has seen no change at all. So a server is first given the definitions of each cut-off that it has passed, which the copies keep for exports anyway (`DefinitionHistory`). The same serves an upgrade.
 A single server answers during its upgrade, and has no guards until the gate first follows its definitions after that. Until then it [refuses cut-offs and pins](bugs/nothing-guarded-a-cutoff-during-an-upgrade.md).
 
-**What no guard covers.** An aggregate has no body, a `STRICT` function does not run for a null, and a dropped cast leaves nothing behind. Those make every table ask for `tidemark.allow_new_definitions`.
+**What no guard covers.** An aggregate has no body, a `STRICT` function does not run for a null, and a dropped cast leaves nothing behind. Those make every table ask for `tidemark.allow_new_definitions`, [also in an older snapshot](bugs/an-old-snapshot-runs-a-replaced-aggregate.md).
+So does [a function that a guard would give a snapshot of its own](bugs/a-guarded-row-constructor-can-get-its-own-snapshot.md).
 A stub under a dropped table's name would hide its namesake from readers of the present. So a table's guard gets the reader's search path.
 A routine that the operator has made by hand for an index is left as it is.
 
@@ -50,6 +51,6 @@ But a custom setting that was rolled back is empty and not null. So only session
 Copying a table's rows at a migration would stop the collector for as long. Keeping the retired storage costs no work. Its row in `kept_storage` is made with the first change after the cut-off,
 so a copy that has missed that, by an upgrade or a rebuild, has none and refuses. The cap gives up such storage before any cut-off: otherwise one large rewrite would end them all.
 
-`RandomMigrationsTest` repeats queries and exports at cut-offs and pins after random migrations, kills and moves of the name. With `-Dbooks.thorough` it also rebuilds a copy. [A rebuilt head](bugs/a-new-head-refuses-unchanged-tables-at-a-cutoff.md) fails it.
+`RandomMigrationsTest` repeats queries and exports at cut-offs and pins after random migrations, kills and moves of the name. It ends with a new head, and with `-Dbooks.thorough` it also rebuilds a copy.
 
 None of the costs above was measured.

@@ -9,6 +9,6 @@ Fixed. Stop.
 **Cause.** [The guard goes around the expression](a-guard-gave-a-function-its-own-snapshot.md), and PostgreSQL gives only a bare row constructor the function's type. The comment was taken for a call, so a literal without a type became a polymorphic argument.
 
 **Fix.** A row constructor is cast to the function's type, and comments are left out of the search for calls (`inlined-guards.sql`).
-A cast cuts a `varchar(n)` short where the source raises an error, and needs the use of the type's schema. Where that could matter, the guard is a statement of its own again, and [the older bug remains](a-guarded-row-constructor-can-get-its-own-snapshot.md).
+A cast cuts a `varchar(n)` short where the source raises an error, and needs the use of the type's schema. Where that could matter, the guard was a statement of its own again, which [brought the older bug back](a-guarded-row-constructor-can-get-its-own-snapshot.md).
 
 **Test.** `TodaysDefinitionsTest.atACutoff`

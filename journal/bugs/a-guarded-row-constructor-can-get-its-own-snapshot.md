@@ -1,14 +1,25 @@
-# A guarded function that builds a row can read a later state than its statement
+# A guarded function that builds a row could read a later state than its statement
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** The work on [functions that return a row](a-guard-broke-a-function-that-returns-a-row.md). It is the remainder of [an older bug](a-guard-gave-a-function-its-own-snapshot.md).
 
-**How it shows.** After a cut-off, the source creates a `VOLATILE` SQL function with the body `SELECT ROW(counted(), 'rows')`, where `counted()` is `STABLE` and reads a table. One statement at the present gets 2 from its own call of that, and 3 through the function.
+**How it showed.** After a cut-off, the source created a `VOLATILE` SQL function with the body `SELECT ROW(counted(), 'rows')`, where `counted()` is `STABLE` and reads a table. One statement at the present got 2 from its own call of that, and 3 through the function.
+So it was for a body that called it only through an operator, or after a dollar quote.
 
-**Cause.** With the guard as a second statement, PostgreSQL does not inline the function. A guard inside the expression needs a cast to the result's type, which `cast_to_result` does not give if
-the type has only one field, or one with a length limit or of a user's type other than an enum; if it is a domain or polymorphic; or if it is in another schema that not everyone may use.
+**Cause.** With the guard as a second statement, PostgreSQL does not inline the function. A guard inside the expression needed a cast to the result's type, which was not safe for most types of fields. Wherever that was in doubt, the guard became a second statement.
 
-**What was weighed.** The cast would cut a long value short, where the source raises 22001. A guard in one field is dropped by the planner when a query selects another. One in every field needs the constructor parsed, and has not been tried.
+**Fix.** A row is assigned to its type, in `tidemark.row_after_guard`, which converts each field as PostgreSQL does. So the rules on fields' types are gone. And a doubt now refuses: where the guard cannot go into the expression,
+the function keeps the source's text, and if it has replaced another, every table refuses the earlier cut-offs and snapshots. That is for a row type that has one field, is a domain or polymorphic, or is in another schema that not everyone may use.
 
-**Test.** `guarded_row_constructor_gets_its_own_snapshot` in `it/known-issues/cutoffs.py`
+**What was weighed.** None of these was built.
+
+| Option | Against |
+|---|---|
+| No expression is rewritten, and every such function closes the cut-off | `VOLATILE` is the default, so an everyday deployment would close the books |
+| Declare it `STABLE` | Wrong if it calls `random()`, also through a routine that changes later |
+| A wrapper that calls an untouched copy | The copy needs the same name in a schema of its own, and every rule on dependencies would have to know it |
+
+**Cost.** Such a function without a guard answers at a cut-off if it is new, or [if the query reads no table](a-new-label-shows-at-a-cutoff-without-a-guard.md). `tidemark.row_after_guard` stays in a promoted database.
+
+**Test.** `TodaysDefinitionsTest.atACutoff`

@@ -1,15 +1,14 @@
-# A new head refuses unchanged tables at a cut-off
+# A new head refused unchanged tables at a cut-off
 
-Open. Stop.
+Fixed. Stop.
 
-**Found by.** `RandomMigrationsTest`, with a step that empties the head's disk. That step is left out until this is fixed.
+**Found by.** `RandomMigrationsTest`, with a step that empties the head's disk.
 
 **How it showed.** One table was altered after a cut-off, and the head was then made anew. At the cut-off it gave 55000 for every table. The shards still have the rows.
 
 **Cause.** A new head makes all its views with the LSN of the latest schema change as their first.
 
-**What was tried.** Nothing. It needs each table's own LSN from the shards.
+**Fix.** The shards already tell a head which tables have changed since each cut-off. So if the reader's snapshot has the view's LSN, that list decides alone (`is_left_to_shards`).
+A pin that the shards have not recorded yet still goes by the view's LSN. To give each view its table's own LSN would not help a head that skips schema changes.
 
-**How to avoid it.** Read the cut-off on another site, or export it before the next migration.
-
-**Test.** `new_head_refuses_unchanged_tables_at_a_cutoff` in `it/known-issues/cutoffs.py`
+**Test.** `RandomMigrationsTest`, with a head

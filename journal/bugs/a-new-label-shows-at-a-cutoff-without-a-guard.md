@@ -1,13 +1,22 @@
-# A changed type shows at a cut-off where no guard sees its use
+# A change that has no guard shows in a query that reads no table
 
 Open. Wrong answer.
 
 **Found by.** The work on [changed types](a-changed-type-changes-a-cutoffs-answers.md), of which this is the remainder.
 
-**How it shows.** The source adds a label to an enum. At an earlier cut-off, `SELECT enum_last(NULL::kind)` gives it. So does a function whose dynamic SQL puts the name `enum_last` together. The name of a replaced type passes in the same two ways.
+**How it shows.** The source adds a label to an enum. At an earlier cut-off, `SELECT enum_last(NULL::kind)` gives it. By reading, so it is for [all else that only the tables refuse](../../docs/cutoffs.md#changed-definitions), such as a replaced type or aggregate.
+Beside a table, a changed type shows to the reader's own dynamic SQL that puts a name together, and a new label to `enum_last` in an older snapshot of the present.
 
-**Cause.** The replica has only today's types, and no guard can go into a type or a built-in function. A table searches the text of the code for such names, so nothing is noticed if no table is read, or no text has the name.
+**Cause.** The replica has only today's types, and no guard can go into a type or a built-in function. The statement runs none of Tidemark's code.
 
-**What is left to try.** To count every routine with `EXECUTE` as one that asks would end the second way, and refuse all such reports after each new label. That has not been tried. For the first no fix is known: the statement runs none of Tidemark's code.
+**What was tried.** [The source's dynamic SQL is guarded](dynamic-sql-saw-a-new-label-at-a-cutoff.md). The first two of these were run in plain SQL on PostgreSQL 18.
 
-**Test.** `query_of_no_table_sees_a_new_label_at_a_cutoff` and `dynamic_sql_sees_a_new_label_at_a_cutoff` in `it/known-issues/cutoffs.py`
+| Attempt | Outcome |
+|---|---|
+| Replace `pg_catalog.enum_last` with a guard | It is accepted, and never called: PostgreSQL finds a built-in function by its OID |
+| An overload for the one type, in `pg_catalog` | It refuses the query. But it keeps the type from being dropped, views would bind to it, and it does nothing for `pg_enum`, a domain or an aggregate. Not built |
+| `tidemark.consistent_lsn()` refuses | For a label that would close the books after an everyday migration. A pin has made the call before the change |
+
+**How to avoid it.** Run such a query on an export.
+
+**Test.** `query_of_no_table_sees_a_new_label_at_a_cutoff` in `it/known-issues/cutoffs.py`

@@ -20,8 +20,13 @@ A replica also refuses its tables to a session that has not called `tidemark.con
 
 The source ignores the setting in the same way.
 
-**What was considered.** Only a library in the server can make a setting invalid. A policy on each promoted table could refuse it, but would pass owners and superusers,
-and would cost every query of what has to be an ordinary database.
+**What was tried,** in plain SQL on PostgreSQL 18.
+
+| Attempt | Outcome |
+|---|---|
+| `REVOKE SET ON PARAMETER tidemark.as_of` | It is accepted, and an ordinary role still sets it |
+| A reserved prefix | That refuses the `SET`, but only a library in the server reserves one. Tidemark installs none |
+| A forced policy on each table that raises an error | It refuses the owner, and passes a superuser. And the table is no longer an ordinary one: `COPY FROM` fails, so does `row_security = off`, which `pg_dump` sets, and an index on `lower(t)` goes unused |
 
 **How to avoid it.** Run `SELECT tidemark.consistent_lsn()` after each `SET tidemark.as_of`. Either it fails, or a later promotion ends the session. Where Tidemark's role may not end it, call the function after the report too.
 

@@ -10,7 +10,7 @@ Fixed. Stop.
 
 **Fix.** At such a cut-off, the filter keeps an empty cursor open while it evaluates the policies, and a guard that finds it lets its routine run (`policy-calls.sql`). The report's own call is still refused.
 A setting cannot change in a parallel query. Going by the table's lock would have let the report's call through too. The search for words such as `from` in the function no longer covers its guard, where the function's name gave 42501.
-[Two kinds of call are still refused](a-policys-new-function-can-close-a-table-at-a-cutoff.md).
+[Two kinds of call were still refused](a-policys-new-function-can-close-a-table-at-a-cutoff.md).
 
 **Cost.** At that cut-off, the policy opens a cursor for each row and uses no index. Other plans are unchanged.
 

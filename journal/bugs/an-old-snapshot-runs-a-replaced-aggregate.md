@@ -1,6 +1,6 @@
-# An old snapshot runs an aggregate that has been replaced since
+# An old snapshot ran an aggregate that had been replaced since
 
-Open. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by.** Reading the fix for [changed definitions](../closed-books.md).
 
@@ -8,8 +8,11 @@ Open. Wrong answer.
 
 **Cause.** A view or routine refuses an older snapshot by a guard in its own text. These objects have no text to put one in. PostgreSQL itself answers in the same way, but the replica promises the source's state at one LSN.
 
-**What was tried.** Nothing was built. At a cut-off or pin, every table refuses, by `unguarded_change`. An old snapshot cannot see that table's new row.
+At a cut-off every table refuses, by `unguarded_change`, but an old snapshot cannot see that table's new row. So a `REPEATABLE READ` transaction at a cut-off was wrong too, and so was one after a type had been replaced.
 
-**How to avoid it.** [Pin](../../docs/cutoffs.md) the LSN of a long report.
+**Fix.** The LSNs that such changes concern are also written into the text of `tidemark.unguarded_lsns()`, in the same transaction. PostgreSQL reads that from today's catalogs, as it reads the aggregate. Every table gives a snapshot at one of those LSNs 40001.
+A sequence would be seen too, but before the commit, and after a rollback.
 
-**Test.** `old_snapshot_runs_a_replaced_aggregate` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** Such a change ends every older `REPEATABLE READ` report at its next table, whether or not it uses the object. Other readers test one constant more.
+
+**Test.** `TodaysDefinitionsTest.atACutoff`

@@ -11,6 +11,6 @@ Fixed. Stop.
 **Fix.** A reader is let through if every view and routine that uses the type has a guard, nothing else depends on it, and neither the session's statements nor the replica's own code have its name (`is_behind_guards` in `changed-types.sql`).
 A type that a column or another type uses still refuses every table, and so does one that was dropped or renamed afterwards.
 
-**Cost.** At such a cut-off, each table that is read makes that search; not measured. It misses [a name that dynamic SQL puts together](a-new-label-shows-at-a-cutoff-without-a-guard.md).
+**Cost.** At such a cut-off, each table that is read makes that search; not measured. It missed [a name that dynamic SQL puts together](dynamic-sql-saw-a-new-label-at-a-cutoff.md).
 
 **Test.** `TodaysDefinitionsTest.atACutoff`

@@ -30,7 +30,7 @@ import tidemark.lab.rig.Site;
 
 /**
  * Records the source's answers at each cut-off and pin, and asks again after random migrations,
- * kills and moves of the name. Each answer is the same or a refusal. An ordinary owner restores
+ * kills, moves of the name and the loss of a head. Each answer is the same or a refusal. An ordinary owner restores
  * each export, and gets the same. {@code -Dbooks.seed} and {@code -Dbooks.rounds} make a wider
  * search, and {@code -Dbooks.thorough} repeats all exports in each round, and everything after the
  * rebuild of a copy.
@@ -157,6 +157,12 @@ class RandomMigrationsTest {
       replication.catchUp();
       assertExport(replication, pairing, pin, cutoffs.get(last), false);
 
+      if (running.site().isPresent()) {
+        returnEmpty(replication, running.site().get().heads().get(0), -2);
+        for (Map.Entry<String, Map<String, String>> each : cutoffs.entrySet()) {
+          assertSameOrRefused(replica, each.getKey(), each.getValue());
+        }
+      }
       if (IS_THOROUGH && running.site().isPresent()) {
         rebuild(replication, running.site().get());
         for (Map.Entry<String, Map<String, String>> each : cutoffs.entrySet()) {
@@ -172,12 +178,7 @@ class RandomMigrationsTest {
   private static void rebuild(Replication replication, Site site) {
     Copies.awaitFollowing(replication.cluster());
     Site.Server lost = site.copies().get(0);
-    lost.postgres().halt();
-    lost.wipe();
-    lost.postgres().restart();
-    replication.source().execute("UPDATE ledger SET n = -2");
-    eventually(
-        () -> assertThat(answer(replication.replica(), AS_READER + UNCHANGED)).isEqualTo("-2"));
+    returnEmpty(replication, lost, -3);
     eventually(
         () ->
             assertThat(
@@ -185,6 +186,17 @@ class RandomMigrationsTest {
                         lost.database(), "SELECT 1 / count(*) FROM tidemark_data.cutoff"))
                 .isEmpty());
     Copies.awaitFollowing(replication.cluster());
+  }
+
+  private static void returnEmpty(Replication replication, Site.Server lost, int mark) {
+    lost.postgres().halt();
+    lost.wipe();
+    lost.postgres().restart();
+    replication.source().execute("UPDATE ledger SET n = " + mark);
+    eventually(
+        () ->
+            assertThat(answer(replication.replica(), AS_READER + UNCHANGED))
+                .isEqualTo(Integer.toString(mark)));
   }
 
   private static void assertExport(

@@ -42,6 +42,8 @@ class TodaysDefinitionsTest {
       INSERT INTO loans VALUES (1), (2), (3); INSERT INTO cards TABLE loans;
       ALTER TABLE loans ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON loans USING (is_from_branch(id));
       ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON cards USING (admits(id));
+      CREATE TABLE fines (id int PRIMARY KEY); INSERT INTO fines TABLE cards;
+      ALTER TABLE fines ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON fines USING (true);
       CREATE VIEW lent AS SELECT count(*) FROM loans;
       """;
 
@@ -69,6 +71,11 @@ class TodaysDefinitionsTest {
       CREATE OR REPLACE FUNCTION as_list(int) RETURNS tally LANGUAGE sql STRICT AS $$ SELECT /* a */ (abs($1) + %1$d, 'x') $$;
       CREATE OR REPLACE FUNCTION parsed_row(int) RETURNS tally RETURN ROW(abs($1) + %1$d, 'x');
       CREATE OR REPLACE FUNCTION as_code(text) RETURNS code LANGUAGE sql AS 'SELECT ROW(%1$d, lower($1))';
+      CREATE OR REPLACE FUNCTION coded(text) RETURNS code LANGUAGE sql AS 'SELECT ROW(counted(1) + %1$d, $1)';
+      CREATE OR REPLACE FUNCTION labelled() RETURNS entry RETURN ROW(counted(1) + %1$d, 'b', '1.239', NULL, ROW(1, 'x'));
+      CREATE OR REPLACE FUNCTION passed_on(int) RETURNS tally STRICT LANGUAGE sql AS $$ SELECT (tally_of($1, %1$d)) $$;
+      CREATE OR REPLACE FUNCTION by_operator(int) RETURNS int8 LANGUAGE sql AS 'SELECT (### $1) + %1$d';
+      CREATE OR REPLACE FUNCTION quoted() RETURNS text LANGUAGE sql AS 'SELECT $$$$ || counted(1) + %1$d';
       CREATE OR REPLACE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN $1 * %1$d;
       CREATE OR REPLACE FUNCTION parsed(int) RETURNS int8 BEGIN ATOMIC SELECT plain($1) + %1$d; END
       """;
@@ -85,6 +92,8 @@ class TodaysDefinitionsTest {
       CREATE FUNCTION rounded(x numeric) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN x::public.cents; END';
       CREATE FUNCTION sign_of(k kind) RETURNS int LANGUAGE plpgsql
         AS $$ BEGIN IF k IS NULL THEN RAISE EXCEPTION 'no kind'; END IF; RETURN 1; END $$;
+      CREATE FUNCTION label(which text, OUT answer text) LANGUAGE plpgsql
+        AS $$ BEGIN EXECUTE format('SELECT enum_%s(NULL::public.kind)', which) INTO answer; END $$;
       CREATE FUNCTION fits(n int) RETURNS bool LANGUAGE plpgsql
         AS 'BEGIN RETURN n::public.small = n; EXCEPTION WHEN check_violation THEN RETURN false; END'
       """;
@@ -103,6 +112,11 @@ class TodaysDefinitionsTest {
           "CREATE TABLE postings (id int PRIMARY KEY); CREATE FUNCTION counted(int) RETURNS int8"
               + " STABLE STRICT RETURN (SELECT count(*) FROM postings);"
               + "CREATE TYPE tally AS (n int, t text); CREATE TYPE code AS (n int, t varchar(2));"
+              + """
+              CREATE TYPE entry AS (n int, k kind, amount numeric(4, 2), day date, t tally);
+              CREATE FUNCTION tally_of(int, int) RETURNS tally STABLE STRICT RETURN ROW(counted($1) + $2, 'x'::text);
+              CREATE OPERATOR ### (FUNCTION = counted, RIGHTARG = int);
+              """
               + ONE_LINERS.formatted(1));
       bank.await("alice", "SELECT count(*) FROM loans", "2");
       bank.replica()
@@ -116,6 +130,8 @@ class TodaysDefinitionsTest {
           DELETE FROM rights WHERE who = 'alice'; RESET ROLE; DELETE FROM staff; SET ROLE app;
           CREATE OR REPLACE FUNCTION is_from_branch(i int) RETURNS bool STABLE PARALLEL SAFE RETURN i < 2;
           CREATE OR REPLACE FUNCTION admits(i int) RETURNS bool LANGUAGE plpgsql STABLE AS 'BEGIN RETURN i < 2; END';
+          CREATE FUNCTION first_id() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 1; END';
+          DROP POLICY own ON fines; CREATE POLICY own ON fines USING (id = first_id());
           ALTER TYPE kind ADD VALUE 'c'; ALTER DOMAIN small ADD CHECK (VALUE < 5)
           """);
       checkRights(bank);
@@ -124,6 +140,8 @@ class TodaysDefinitionsTest {
       checkCallsAsCursors(bank);
       checkGuardedOneLiners(bank);
       checkRoutineWithTwoGuards(bank);
+      checkFunctionThatTakesNoGuard(bank);
+      checkOldSnapshots(bank);
       checkReplacedTypes(bank);
       softly.assertAll();
     }
@@ -150,10 +168,14 @@ class TodaysDefinitionsTest {
         "SELECT count(*) FROM loans",
         "SELECT count(*) FROM cards",
         "TABLE lent",
+        "SELECT count(*) FROM fines",
+        "SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode',"
+            + " 'debug_parallel_query'); SELECT count(*) FROM loans",
         "BEGIN; DECLARE c CURSOR FOR TABLE loans; FETCH c",
         "SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size"
             + " = 0; SELECT count(*) FROM loans");
     expectAtCutoff(bank, "55000", "SELECT is_from_branch(id + 1) FROM loans", "SELECT admits(2)");
+    expectAtCutoff(bank, "55000", "SELECT first_id() FROM fines", "TABLE fines; SELECT first_id()");
   }
 
   private void checkNewLabelAndCheck(OwnRoles bank) {
@@ -167,6 +189,7 @@ class TodaysDefinitionsTest {
         "PREPARE p AS SELECT enum_range(kind) FROM books; EXECUTE p",
         "COMMIT; BEGIN READ WRITE; CREATE FUNCTION pg_temp.f(k kind) RETURNS kind LANGUAGE sql AS"
             + " 'SELECT enum_last(k)'; SELECT pg_temp.f(kind) FROM books",
+        "SELECT label('last') FROM books",
         "SELECT fits(7)");
     expectAtCutoff(bank, "1", "TABLE of_a", "TABLE books", "SELECT sign_of(kind) FROM books");
     expectAtCutoff(bank, "1.23", "SELECT rounded(amount) FROM books");
@@ -197,6 +220,10 @@ class TodaysDefinitionsTest {
     expect(bank, "alice", "(0,ab)", "SELECT as_code('AB')");
     expect(bank, "alice", "22001", "SELECT as_code('ABC')");
     expectAtCutoff(bank, "55000", "SELECT (as_row(1)).t", "SELECT as_code('AB')", "SELECT noted()");
+    expect(bank, "alice", "(0,ab)(0,b,1.24,,\"(1,x)\")", "SELECT concat(coded('ab'), labelled())");
+    expect(bank, "alice", "22001", "SELECT coded('abc')");
+    expectAtCutoff(bank, "55000", "SELECT (coded('ab')).t", "SELECT (labelled()).k");
+    expectAtCutoff(bank, "1", "TABLE books");
 
     // As the restore of a dump would.
     softly
@@ -210,9 +237,15 @@ class TodaysDefinitionsTest {
         "55000",
         "RESET tidemark.as_of; PREPARE p AS SELECT fee(1); EXECUTE p; " + EOD + "EXECUTE p");
 
-    String report =
-        "SELECT concat(counted(1), pg_advisory_lock_shared(7), plain(1), parsed(1), for_values(1),"
-            + " (as_row(1)).n)";
+    checkOneSnapshot(
+        bank,
+        "plain(1), parsed(1), for_values(1), (as_row(1)).n, (coded('ab')).n, (labelled()).n,"
+            + " (passed_on(1)).n, by_operator(1), quoted()");
+  }
+
+  /** A posting arrives between the statement's own count and those of the calls. */
+  private void checkOneSnapshot(OwnRoles bank, String calls) throws SQLException {
+    String report = "SELECT concat(counted(1), pg_advisory_lock_shared(7), %s)".formatted(calls);
     CompletableFuture<String> counts;
     try (Connection holder = bank.replica().connect()) {
       answer(holder, "SELECT pg_advisory_lock(7)");
@@ -220,10 +253,42 @@ class TodaysDefinitionsTest {
           CompletableFuture.supplyAsync(
               () -> bank.as("alice", report), task -> new Thread(task).start());
       bank.await("alice", "SELECT count(*) FROM pg_locks WHERE objid = 7 AND NOT granted", "1");
-      bank.migrate("INSERT INTO postings VALUES (1)");
+      bank.migrate("INSERT INTO postings SELECT count(*) + 1 FROM postings");
     }
     // After a 40001 it is run again.
-    softly.assertThat(counts.join()).as("one statement's counts").isIn("00000", "11111");
+    int more = calls.split(", ").length;
+    softly.assertThat(counts.join()).as("the counts of %s", calls).matches("([0-2])\\1{" + more + "}");
+  }
+
+  private void checkFunctionThatTakesNoGuard(OwnRoles bank) throws SQLException {
+    String function =
+        "CREATE OR REPLACE FUNCTION alone() RETURNS single LANGUAGE sql AS 'SELECT ROW(counted(%d))'";
+    afterACutoff(bank, "CREATE TYPE single AS (n int8); " + function.formatted(1));
+    expectAtCutoff(bank, "1", "TABLE books");
+    afterACutoff(bank, function.formatted(2));
+    expectAtCutoff(bank, "55000", "SELECT alone()");
+    checkOneSnapshot(bank, "(alone()).n");
+  }
+
+  /** The source never had the old rows together with the new aggregate. */
+  private void checkOldSnapshots(OwnRoles bank) throws SQLException {
+    String aggregate =
+        "CREATE OR REPLACE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int, INITCOND = %d)";
+    bank.migrate(aggregate.formatted(0));
+    String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(id) FROM postings";
+    String report = "TABLE books; SELECT total(id) FROM postings";
+    afterACutoff(bank, "UPDATE books SET amount = amount");
+    try (Connection present = Logins.connect("alice", bank.replica());
+        Connection atCutoff = Logins.connect("alice", bank.replica())) {
+      softly.assertThat(answer(present, "ROLLBACK; " + begin)).isEqualTo("3");
+      softly.assertThat(answer(atCutoff, "ROLLBACK; " + EOD + "COMMIT; " + begin)).isEqualTo("3");
+      bank.migrate("DELETE FROM postings WHERE id = 1; " + aggregate.formatted(100));
+      softly.assertThat(answerOnce(present, report)).isEqualTo("40001");
+      softly.assertThat(answerOnce(atCutoff, report)).isEqualTo("40001");
+      softly.assertThat(answer(present, "ROLLBACK; " + begin + "; " + report)).isEqualTo("102");
+      bank.migrate("ALTER TYPE pair ADD ATTRIBUTE c int");
+      softly.assertThat(answerOnce(present, report)).isEqualTo("40001");
+    }
   }
 
   /** One is for being new, and one for the cursor. */

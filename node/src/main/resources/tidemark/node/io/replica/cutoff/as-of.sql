@@ -52,7 +52,7 @@ DECLARE
 BEGIN
   body := regexp_replace(
     body COLLATE "C",
-    $re$(declare _tm_guard\d* \S+ := |tidemark\.after_guard\()?tidemark\.require_definition\('([^']|'')*'[^)]*\)( as require_definition)?$re$, '');
+    $re$(declare _tm_guard\d* \S+ := |tidemark\.after_guard\()?tidemark\.require_definition\('([^']|'')*'[^)]*\)([)]? as require_definition)*$re$, '');
   RETURN body ~ 'from|table|exec|_to_xml|ts_stat|u&' OR EXISTS (
     SELECT FROM tidemark_data.followed JOIN pg_proc ON oid = routine
     WHERE kind = 'ROUTINE' AND oid <> id AND strpos(body, lower(split_part(proname, '"', 1))) > 0);
@@ -127,4 +127,4 @@ BEGIN
 END $$;
 
 GRANT EXECUTE ON FUNCTION tidemark.announce_reader, tidemark.as_of_lsn, tidemark.find_cutoff, tidemark.oldest_cutoff,
-  tidemark.require_direct_policies, tidemark.refuse_changed_since_cutoff TO PUBLIC;
+  tidemark.require_direct_policies, tidemark.refuse_changed_since_cutoff, tidemark.is_left_to_shards TO PUBLIC;

@@ -4,6 +4,10 @@
 CREATE FUNCTION tidemark_data.asks_for_values(code text) RETURNS bool LANGUAGE sql IMMUTABLE PARALLEL SAFE
   RETURN code COLLATE "C" ~* '\m(enum_(range|first|last)|pg_enum|pg_input_(is_valid|error_info))\M';
 
+-- Whether a view or routine has dynamic SQL, which can name anything.
+CREATE FUNCTION tidemark_data.runs_strings(wanted jsonb) RETURNS bool LANGUAGE sql IMMUTABLE
+  RETURN (wanted ->> 'sql') COLLATE "C" ~* CASE wanted ->> 'language' WHEN 'plpgsql' THEN '\m(execute\M|query_to_xml)' ELSE '\mquery_to_xml' END;
+
 CREATE FUNCTION tidemark_data.note_changed_types(at int8, has_earlier_cutoff bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   replaced int4[];
@@ -16,10 +20,8 @@ BEGIN
     WHERE m.since = at AND former.since < until AND CASE kind
       WHEN 'TYPE' THEN m.arguments <> former.arguments
       WHEN 'LABELS' THEN ARRAY(SELECT label FROM unnest(m.uses) label WHERE label = ANY (former.uses))
-        <> ARRAY(SELECT label FROM unnest(former.uses) label WHERE label = ANY (m.uses)) END
-  ), noted AS (
-    INSERT INTO tidemark_data.unguarded_change SELECT 'type ' || qualified, since, until FROM changes)
-  SELECT array_agg(object) INTO replaced FROM changes;
+        <> ARRAY(SELECT label FROM unnest(former.uses) label WHERE label = ANY (m.uses)) END)
+  SELECT array_agg(object) INTO replaced FROM changes, tidemark_data.note_unguarded_change('type ' || qualified, since, until);
   IF NOT has_earlier_cutoff AND NOT EXISTS (SELECT FROM tidemark.pins) THEN
     RETURN;
   END IF;
@@ -37,7 +39,7 @@ BEGIN
   WHERE (f.object, f.kind) = (m.object, m.kind) AND m.kind IN ('VIEW', 'ROUTINE') AND m.since < at AND guarded_below <> at
     AND form IS DISTINCT FROM 'aggregate' AND CASE
       WHEN m.object = ANY (replaced) OR m.object = ANY (users) AND (wanted ->> 'sql') COLLATE "C" ~* '\mexception\s*(when\M|--|/\*)'
-        OR users <> '{}' AND tidemark_data.asks_for_values(wanted ->> 'sql')
+        OR users <> '{}' AND tidemark_data.asks_for_values(wanted ->> 'sql') OR tidemark_data.runs_strings(wanted)
       THEN m.kind = 'VIEW' OR NOT tidemark_data.has_fixed_routine(m.name) END;
 END $$;
 

@@ -47,6 +47,9 @@ BEGIN
   IF current_setting('tidemark.pinned', true) IS NOT NULL THEN
     PERFORM tidemark_data.require_own_pin();
   END IF;
+  IF NOT isempty(tidemark.unguarded_lsns()) THEN
+    PERFORM tidemark_data.require_meanings_of_snapshot();
+  END IF;
   IF chosen = '' THEN
     RETURN true;
   END IF;

@@ -33,9 +33,17 @@ BEGIN
     END IF;
     PERFORM set_config('tidemark.cutoff_lsn', answer.lsn::text, true),
       set_config('tidemark.cutoff_changed', coalesce(answer.changed, '{}')::text, true),
+      set_config('tidemark.cutoff_is_recorded', (NOT answer.is_unnoticed_pin)::text, true),
       set_config('tidemark.cutoff_question', question, true);
   END IF;
   RETURN least(current_setting('tidemark.cutoff_lsn')::int8, consistent);
+END $$;
+
+-- For readable(), after find_cutoff(). A head that is new, or has skipped schema changes, dates a view by the latest of
+-- them. So if the snapshot has that, and the shards have recorded the cut-off, matches_cutoff() decides alone.
+CREATE FUNCTION tidemark.is_left_to_shards(since int8) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT lsn FROM tidemark.consistent LIMIT 1) >= since AND current_setting('tidemark.cutoff_is_recorded', true) = 'true';
 END $$;
 
 -- A head does not hear of a TRUNCATE, and may skip schema changes that undo each other.

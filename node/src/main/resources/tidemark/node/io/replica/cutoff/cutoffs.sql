@@ -71,6 +71,9 @@ BEGIN
   RETURN CASE WHEN at IS NULL OR loss IS NOT NULL THEN tidemark_data.refuse_cutoff(wanted, loss) ELSE at END;
 END $$;
 
+-- See cutoffs-on-head.sql.
+CREATE FUNCTION tidemark.is_left_to_shards(since int8) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN false;
+
 -- The collector sets this before it looks for pins, and then collects up to it. No snapshot hides a sequence.
 CREATE SEQUENCE tidemark_data.collector_horizon MINVALUE 0;
 

@@ -99,25 +99,31 @@ END $$;
 
 -- The guard is the first statement, or in PL/pgSQL the first declaration, which no handler covers. A plan would keep the
 -- result of an IMMUTABLE call, so a routine that replaces another becomes STABLE. Not if a generated column calls it: no
--- dump would restore.
+-- dump would restore. Null if no guard can go in. The subquery keeps a forced parallel plan from running the guard in a
+-- worker, which would miss the sign of policy-calls.sql.
 CREATE FUNCTION tidemark_data.guarded_routine(id oid, replaces bool, guard text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   printed text COLLATE "C" := rtrim(pg_get_functiondef(id), E'\n');
   body text := pg_get_function_sqlbody(id);
-  expression text := tidemark_data.guarded_expression(id, guard);
+  expression text;
+  needs_expression bool;
   routine record;
   preamble int;
 BEGIN
+  SELECT * INTO needs_expression, expression FROM tidemark_data.guarded_expression(id, guard);
+  IF needs_expression AND expression IS NULL THEN
+    RETURN NULL;
+  END IF;
   SELECT prosrc, provolatile, lanname INTO routine FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = id;
   IF body IS NOT NULL AND expression IS NOT NULL THEN
     printed := left(printed, -length(body)) || 'RETURN ' || expression;
   ELSIF body IS NOT NULL THEN
     printed := left(printed, -length(body)) || format(
-      'BEGIN ATOMIC SELECT %s; %s', guard, CASE WHEN body ^@ 'BEGIN ATOMIC' THEN substr(body, 13) ELSE body || '; END' END);
+      'BEGIN ATOMIC SELECT (SELECT %s); %s', guard, CASE WHEN body ^@ 'BEGIN ATOMIC' THEN substr(body, 13) ELSE body || '; END' END);
   ELSE
     preamble := CASE routine.lanname WHEN 'plpgsql' THEN tidemark_data.length_of_preamble(routine.prosrc) ELSE 0 END;
     body := overlay(routine.prosrc PLACING format(
-      CASE routine.lanname WHEN 'plpgsql' THEN 'DECLARE _tm_guard%2$s pg_catalog.bool := %1$s; ' ELSE 'SELECT %s; ' END,
+      CASE routine.lanname WHEN 'plpgsql' THEN 'DECLARE _tm_guard%2$s pg_catalog.bool := %1$s; ' ELSE 'SELECT (SELECT %s); ' END,
       guard, nullif(regexp_count(routine.prosrc, '_tm_guard'), 0)) -- A routine can have several.
       FROM preamble + 1 FOR 0);
     printed := left(printed, -length(routine.prosrc) - 2 * length(substring(printed FROM '[$][a-z]+[$]$'))) || quote_literal(
@@ -142,7 +148,11 @@ BEGIN
     statement := CASE f.kind
       WHEN 'VIEW' THEN tidemark_data.guarded_view(id, statement, m, arguments)
       ELSE tidemark_data.guarded_routine(id, m.replaces, 'tidemark.require_definition' || arguments) END;
-    PERFORM tidemark_data.run_printed(statement, f.wanted);
+    IF statement IS NOT NULL THEN
+      PERFORM tidemark_data.run_printed(statement, f.wanted);
+    ELSIF m.replaces THEN
+      PERFORM tidemark_data.note_unguarded_change('routine ' || m.qualified, 0, m.guarded_below);
+    END IF;
   END IF;
   IF m.asks_reader AND f.kind = 'ROUTINE' AND (SELECT prosecdef FROM pg_proc WHERE oid = id) THEN
     PERFORM tidemark_data.run_printed(tidemark_data.guarded_routine(id, false, tidemark_data.lock_of_asker(f.object)), f.wanted)

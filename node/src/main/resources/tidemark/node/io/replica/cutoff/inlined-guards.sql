@@ -1,12 +1,20 @@
 -- PostgreSQL inlines an SQL function that is one expression, which then reads under the statement's snapshot. Called as a
 -- VOLATILE function, it would take a new one. So the guard of such a function has to be part of that expression.
 
--- Unlike a CASE, this lets a STRICT function be inlined. It stays beyond a promotion, as require_definition() does.
+-- Unlike a CASE, this lets a STRICT function be inlined. These two stay beyond a promotion, as require_definition() does.
 CREATE FUNCTION tidemark.after_guard(guard bool, result anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE AS $$
 BEGIN
   RETURN result;
 END $$;
-GRANT EXECUTE ON FUNCTION tidemark.after_guard TO PUBLIC;
+
+-- PostgreSQL gives a row constructor the function's type only if nothing is around it. An assignment converts the fields
+-- in the same way, where a cast would cut a long value short.
+CREATE FUNCTION tidemark.row_after_guard(guard bool, fields record, of_its_type anyarray, OUT result anyelement)
+  LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE AS $$
+BEGIN
+  result := fields;
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark.after_guard, tidemark.row_after_guard TO PUBLIC;
 
 -- It runs nothing of the text: both statements are parsed before the first fails.
 CREATE FUNCTION tidemark_data.is_expression(code text) RETURNS bool LANGUAGE plpgsql AS $$
@@ -42,34 +50,45 @@ BEGIN
     WHERE body IS NOT NULL AND tidemark_data.is_expression(candidate || E'\n') LIMIT 1);
 END $$;
 
--- PostgreSQL gives a row constructor the function's type only if nothing is around it. This is the cast that does the
--- same. Null if it could cut a value short, a caller may not name the type, or the expression may be the only field.
-CREATE FUNCTION tidemark_data.cast_to_result(returned oid, routines_schema oid) RETURNS text LANGUAGE plpgsql AS $$
+-- Whether an expression, without its comments and literals, may call more than those of PostgreSQL's functions that read
+-- no table.
+CREATE FUNCTION tidemark_data.may_call_reader(code text) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN (
-    SELECT format('::%s.%I', typnamespace::regnamespace, typname) FROM pg_type result
-    WHERE oid = returned AND (typnamespace = routines_schema OR has_schema_privilege('public', typnamespace, 'USAGE'))
-      AND (
-        SELECT count(*) > 1 AND bool_and(typtype = 'e' OR atttypid < 10000 AND (atttypmod < 0 OR typcategory IN ('N', 'D')))
-        FROM pg_attribute JOIN pg_type field ON field.oid = atttypid WHERE attrelid = result.typrelid AND attnum > 0));
+  RETURN EXISTS (
+      SELECT FROM tidemark_data.meaning
+      WHERE kind IN ('CAST', 'OPERATOR') AND code COLLATE "C" ~* '[-+*/<>=~!@#%^&|`?:]|\mcast\M'
+        OR kind = 'ROUTINE' AND name = ANY (ARRAY(SELECT tidemark_data.words_of(code))::name[]))
+    OR EXISTS (
+      SELECT FROM regexp_matches(lower(code COLLATE "C"), '([^[:space:]!#%-/:-@[-^{-~]+)\s*[(]', 'g') called
+      WHERE called[1] LIKE '%to_xml%' OR NOT EXISTS (
+        SELECT FROM pg_proc WHERE proname = called[1]::name AND oid < 16384
+        UNION ALL SELECT FROM pg_get_keywords() WHERE word = called[1] AND catcode <> 'U'));
 END $$;
 
--- The function's expression with the guard, or null.
-CREATE FUNCTION tidemark_data.guarded_expression(id oid, guard text) RETURNS text LANGUAGE plpgsql AS $$
+-- Whether the function needs its guard within its expression. If so, the expression with that, or null if there is no way:
+-- a row's type has to be one that callers may name, and the expression must not pass for its only field.
+CREATE FUNCTION tidemark_data.guarded_expression(id oid, guard text, OUT is_needed bool, OUT expression text) LANGUAGE plpgsql AS $$
 DECLARE
-  expression text := tidemark_data.inlined_expression(id);
+  inlined text := tidemark_data.inlined_expression(id);
   code text COLLATE "C" := regexp_replace(
-    expression COLLATE "C", $re$'[^']*'|[$]\w*[$].*|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, ' ', 'g');
-  routine record;
+    inlined COLLATE "C", $re$'[^']*'|[$]\w*[$](?:(?![$]\w*[$]).)*[$]\w*[$]|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, ' ', 'g');
+  routine pg_proc;
+  result pg_type;
 BEGIN
-  IF code IS NULL OR code !~ '[\w"]\s*[(]' THEN -- Without a call it reads nothing.
-    RETURN NULL;
+  SELECT * INTO routine FROM pg_proc WHERE oid = id;
+  SELECT * INTO result FROM pg_type WHERE oid = routine.prorettype;
+  IF code IS NULL THEN
+    is_needed := false;
+  ELSIF result.typcategory IN ('C', 'P') AND code ~* '^[\s(]*row\s*[(]|^\s*[(].*,' THEN
+    is_needed := tidemark_data.may_call_reader(code);
+    SELECT format('tidemark.row_after_guard(%s, %s, %L::%s.%I[])', guard, inlined, '{}', result.typnamespace::regnamespace, result.typname)
+    INTO expression FROM pg_attribute
+    WHERE attrelid = result.typrelid AND attnum > 0 AND NOT attisdropped
+    HAVING is_needed AND count(*) > 1
+      AND (result.typnamespace = routine.pronamespace OR has_schema_privilege('public', result.typnamespace, 'USAGE'));
+  ELSE
+    is_needed := code ~ '[\w"]\s*[(]' OR tidemark_data.may_call_reader(code);
+    expression := CASE WHEN is_needed THEN
+      format(CASE WHEN routine.proisstrict THEN 'tidemark.after_guard(%s, %s)' ELSE 'CASE WHEN %s THEN %s END' END, guard, inlined) END;
   END IF;
-  SELECT proisstrict, prorettype, pronamespace, typcategory INTO routine FROM pg_proc p JOIN pg_type t ON t.oid = prorettype WHERE p.oid = id;
-  IF routine.typcategory IN ('C', 'P') AND code ~* '^[\s(]*row\s*[(]|^\s*[(].*,' THEN
-    expression := '(' || expression || ')' || tidemark_data.cast_to_result(routine.prorettype, routine.pronamespace);
-  END IF;
-  RETURN CASE
-    WHEN routine.proisstrict THEN 'tidemark.after_guard(' || guard || ', ' || expression || ')'
-    ELSE 'CASE WHEN ' || guard || ' THEN ' || expression || ' END' END;
 END $$;

@@ -29,6 +29,26 @@ CREATE INDEX ON tidemark_data.former_meaning (until);
 -- The changes that no object can guard. Each concerns all readers of a cut-off or pin from one LSN up to another.
 CREATE TABLE tidemark_data.unguarded_change (what text NOT NULL, since int8 NOT NULL, until int8 NOT NULL);
 
+-- The LSNs that those changes concern. An old snapshot does not see that table's new rows. It does see this function's new
+-- text, as it sees the changed object.
+CREATE FUNCTION tidemark.unguarded_lsns() RETURNS int8multirange LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN '{}'::int8multirange;
+GRANT EXECUTE ON FUNCTION tidemark.unguarded_lsns TO PUBLIC;
+
+CREATE FUNCTION tidemark_data.set_unguarded_lsns(lsns int8multirange) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF lsns <> tidemark.unguarded_lsns() THEN
+    EXECUTE format(
+      'CREATE OR REPLACE FUNCTION tidemark.unguarded_lsns() RETURNS int8multirange LANGUAGE sql IMMUTABLE PARALLEL SAFE '
+      'RETURN %L::int8multirange', lsns);
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark_data.note_unguarded_change(what text, since int8, until int8) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO tidemark_data.unguarded_change SELECT $1, $2, $3 EXCEPT TABLE tidemark_data.unguarded_change;
+  PERFORM tidemark_data.set_unguarded_lsns(tidemark.unguarded_lsns() + multirange(int8range(since, until)));
+END $$;
+
 -- One row. The tables above are complete from the first LSN up to the second.
 CREATE TABLE tidemark_data.meanings_known AS SELECT 0::int8 AS since, 0::int8 AS until;
 
@@ -142,8 +162,7 @@ END $$;
 
 CREATE FUNCTION tidemark_data.note_unguarded_changes(at int8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO tidemark_data.unguarded_change
-  SELECT lower(kind) || ' ' || qualified, since, at
+  PERFORM tidemark_data.note_unguarded_change(lower(kind) || ' ' || qualified, since, at)
   FROM (
     SELECT kind, qualified, 0 AS since FROM tidemark_data.meaning m
     WHERE guarded_below > 0 AND guarded_below = at AND replaces AND (form = 'aggregate' OR form = 'strict' AND EXISTS (
@@ -175,6 +194,7 @@ DECLARE
   has_ended bool;
 BEGIN
   UPDATE tidemark_data.meanings_known SET until = at WHERE until <> at;
+  PERFORM tidemark_data.set_unguarded_lsns('{}') WHERE begun = 0;
   IF cardinality(given) = 0 AND NOT are_all THEN
     RETURN;
   END IF;
@@ -248,6 +268,15 @@ BEGIN
   RETURN ARRAY(
     SELECT CASE WHEN '$user' = ANY (part) THEN reader ELSE coalesce(replace(part[1], '""', '"'), lower(part[2] COLLATE "C")) END
     FROM regexp_matches(search_path COLLATE "C", '"((?:[^"]|"")*)"|([^,[:space:]]+)', 'g') part);
+END $$;
+
+CREATE FUNCTION tidemark_data.require_meanings_of_snapshot() RETURNS void LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF (SELECT max(until) FROM tidemark_data.meanings_known) <@ tidemark.unguarded_lsns()
+    AND nullif(current_setting('tidemark.allow_new_definitions', true), '')::bool IS NOT TRUE THEN
+    RAISE 'an aggregate, cast, operator, type or function has been changed since this snapshot' USING ERRCODE = '40001',
+      HINT = 'Try again, in a new transaction.';
+  END IF;
 END $$;
 
 -- For a table that is read at a cut-off or pin: refuses what the objects' own guards cannot.

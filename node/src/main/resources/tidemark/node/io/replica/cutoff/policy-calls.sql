@@ -16,10 +16,8 @@ BEGIN
   RETURN outcome;
 END $$;
 
--- Whether a guard could refuse one of these functions at the session's cut-off. Not truly IMMUTABLE: the planner
--- calls it, so that other readers' policies can use an index. To confirm a cut-off discards the plans.
-CREATE FUNCTION tidemark_data.meets_guard_planning(calls jsonb) RETURNS bool
-  LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+-- Whether a guard could refuse one of these functions at the session's cut-off.
+CREATE FUNCTION tidemark_data.meets_guard(calls jsonb) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 DECLARE
   lsn int8 := substring(current_setting('tidemark.confirmed', true) FROM '^[0-9]+');
 BEGIN
@@ -30,4 +28,14 @@ BEGIN
     SELECT FROM jsonb_array_elements_text(calls) called
     WHERE (SELECT max(tidemark.guarded_below(oid)) FROM pg_proc WHERE proname = called::name) > lsn);
 END $$;
-GRANT EXECUTE ON FUNCTION tidemark_data.begin_policy, tidemark_data.end_policy, tidemark_data.meets_guard_planning TO PUBLIC;
+
+-- Not truly IMMUTABLE: the planner calls these two, so that other readers' policies can use an index. To confirm a cut-off
+-- discards the plans. Between them it makes the policy's IMMUTABLE calls, so those get a sign too.
+CREATE FUNCTION tidemark_data.meets_guard_planning(calls jsonb) RETURNS bool LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN CASE WHEN tidemark_data.meets_guard(calls) THEN tidemark_data.begin_policy() IS NOT NULL ELSE false END;
+
+CREATE FUNCTION tidemark_data.end_policy_planning() RETURNS bool LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN tidemark_data.end_policy(
+    (SELECT name FROM pg_cursor() WHERE statement = 'SELECT ''tidemark policy''' ORDER BY length(name) DESC, name DESC LIMIT 1)::refcursor, true);
+GRANT EXECUTE ON FUNCTION tidemark_data.begin_policy, tidemark_data.end_policy, tidemark_data.meets_guard,
+  tidemark_data.meets_guard_planning, tidemark_data.end_policy_planning TO PUBLIC;

@@ -20,7 +20,7 @@ BEGIN
     AND NOT EXISTS (SELECT FROM tidemark.replaced_views WHERE now() <= noticed) AND NOT EXISTS (SELECT FROM tidemark.quarantined)
     AND NOT EXISTS (SELECT FROM tidemark.doubtful_role)
   ORDER BY writer DESC LIMIT 1;
-  RETURN seen >= floor AND coalesce(current_setting('tidemark.as_of', true), '') = ''
+  RETURN seen >= floor AND NOT seen <@ tidemark.unguarded_lsns() AND coalesce(current_setting('tidemark.as_of', true), '') = ''
     AND current_setting('tidemark.confirmed', true) IS NULL;
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark.incarnation_planning, tidemark.database_version_planning, tidemark.all_clear TO PUBLIC;

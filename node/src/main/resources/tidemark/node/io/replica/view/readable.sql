@@ -26,7 +26,7 @@ BEGIN
           'or "tidemark resync" was run for it.',
         HINT = 'Try again later. "tidemark status" and the view tidemark.closed_tables give the reason and the fix.';
   ELSIF current_setting('tidemark.as_of', true) <> '' THEN
-    RETURN tidemark.refuse_changed_since_cutoff(name);
+    RETURN CASE WHEN tidemark.is_left_to_shards(since) THEN true ELSE tidemark.refuse_changed_since_cutoff(name) END;
   END IF;
   RAISE 'table % has been changed or truncated since this snapshot', name USING ERRCODE = '40001',
     HINT = 'Try again, in a new transaction.';
