@@ -54,20 +54,6 @@ def view_given_to_a_superuser_stops_a_plain_roles_site(rig):
     assert rig.caught_up(30), "the site stands still"
 
 
-@expected_to_fail("an-old-snapshot-runs-a-replaced-aggregate", fails_with="the snapshot first gave")
-@case()
-def old_snapshot_runs_a_replaced_aggregate(rig):
-    """One commit changes the rows and an aggregate. The source never had the old rows with the new aggregate."""
-    define = "CREATE OR REPLACE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int, INITCOND = {})"
-    rig.follow("CREATE TABLE fees (n int PRIMARY KEY); INSERT INTO fees VALUES (5); " + define.format(0))
-    with contextlib.closing(session(rig.replica)) as report:
-        before = ask(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(n) FROM fees")
-        rig.source.sql("UPDATE fees SET n = 7; " + define.format(100))
-        assert rig.caught_up(120), "the set-up has failed"
-        after = attempt(report, "TABLE bystander; SELECT total(n) FROM fees")
-    assert refused(after) or after == before, f"the snapshot first gave {before}, and then {after}"
-
-
 @expected_to_fail("a-readers-own-search-goes-by-the-replicas-dictionaries", fails_with="the replica misses")
 @case()
 def reader_searches_text_by_another_dictionary(rig):

@@ -10,7 +10,7 @@ So it was for a body that called it only through an operator, or after a dollar 
 **Cause.** With the guard as a second statement, PostgreSQL does not inline the function. A guard inside the expression needed a cast to the result's type, which was not safe for most types of fields. Wherever that was in doubt, the guard became a second statement.
 
 **Fix.** A row is assigned to its type, in `tidemark.row_after_guard`, which converts each field as PostgreSQL does. So the rules on fields' types are gone. And a doubt now refuses: where the guard cannot go into the expression,
-the function keeps the source's text, and if it has replaced another, every table refuses the earlier cut-offs and snapshots. That is for a row type that has one field, is a domain or polymorphic, or is in another schema that not everyone may use.
+the function keeps the source's text, and if it has replaced another, every table refuses the earlier cut-offs and snapshots. That is for a row type that has one field, is a domain or polymorphic, or is [in a schema that a caller may be unable to use](a-guard-needed-the-use-of-a-private-schema.md).
 
 **What was weighed.** None of these was built.
 

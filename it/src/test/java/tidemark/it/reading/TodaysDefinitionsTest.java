@@ -19,6 +19,9 @@ import tidemark.it.fixture.SideBySide;
 /** At a cut-off, today's rights and policies hold, and today's types change no answer. */
 class TodaysDefinitionsTest {
   private static final String EOD = asOf("eod");
+  private static final String PARALLEL =
+      "SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode',"
+          + " 'debug_parallel_query'); ";
 
   private static final String RIGHTS =
       """
@@ -54,6 +57,8 @@ class TodaysDefinitionsTest {
       ALTER TABLE staff ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON staff USING (who = current_user);
       CREATE VIEW for_staff AS SELECT id FROM secrets, staff; CREATE VIEW myself AS SELECT count(*) FROM staff;
       CREATE VIEW as_myself WITH (security_invoker) AS SELECT id FROM secrets, staff;
+      CREATE FUNCTION in_worker(what text, OUT n int8) STABLE PARALLEL SAFE LANGUAGE plpgsql AS $$ BEGIN
+        IF what = 'view' THEN n := count(*) FROM public.for_staff; ELSE n := count(*) FROM public.files; END IF; END $$;
       CREATE FUNCTION is_entitled(int, name) RETURNS bool STABLE SECURITY DEFINER RETURN $2 IN (TABLE rights);
       CREATE OPERATOR === (FUNCTION = is_entitled, LEFTARG = int, RIGHTARG = name);
       CREATE TABLE files (id int PRIMARY KEY); INSERT INTO files VALUES (1);
@@ -76,6 +81,11 @@ class TodaysDefinitionsTest {
       CREATE OR REPLACE FUNCTION passed_on(int) RETURNS tally STRICT LANGUAGE sql AS $$ SELECT (tally_of($1, %1$d)) $$;
       CREATE OR REPLACE FUNCTION by_operator(int) RETURNS int8 LANGUAGE sql AS 'SELECT (### $1) + %1$d';
       CREATE OR REPLACE FUNCTION quoted() RETURNS text LANGUAGE sql AS 'SELECT $$$$ || counted(1) + %1$d';
+      CREATE OR REPLACE FUNCTION nested() RETURNS tally LANGUAGE sql
+        AS $$ /* a /* b */ ' */ SELECT /* c /* d */ e */ ROW(counted(1) + %1$d, E'\\' -- ' || $a$ /* $b$ $a$) $$;
+      CREATE OR REPLACE FUNCTION calc.split(int) RETURNS calc.parts LANGUAGE sql AS 'SELECT ROW(abs($1) + %1$d, $1)';
+      CREATE OR REPLACE FUNCTION calc.shared() RETURNS calc.parts RETURN ROW(counted(1) + %1$d, 7);
+      CREATE OR REPLACE VIEW shares AS SELECT concat(calc.split(1), calc.shared());
       CREATE OR REPLACE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN $1 * %1$d;
       CREATE OR REPLACE FUNCTION parsed(int) RETURNS int8 BEGIN ATOMIC SELECT plain($1) + %1$d; END
       """;
@@ -98,6 +108,18 @@ class TodaysDefinitionsTest {
         AS 'BEGIN RETURN n::public.small = n; EXCEPTION WHEN check_violation THEN RETURN false; END'
       """;
 
+  private static final String ACCOUNTS =
+      """
+      CREATE TABLE accounts (id int PRIMARY KEY, euros int, francs int); INSERT INTO accounts VALUES (1);
+      CREATE FUNCTION held() RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_advisory_xact_lock_shared(7); RETURN to_regclass('elsewhere'); END $$;
+      """;
+
+  private static final String NEW_UNIT =
+      """
+      UPDATE accounts SET %1$s = 5 * %2$d; CREATE OR REPLACE FUNCTION %1$s(int) RETURNS int IMMUTABLE RETURN $1 / %2$d;
+      """;
+
   private final SoftAssertions softly = new SoftAssertions();
 
   @SideBySide
@@ -108,6 +130,7 @@ class TodaysDefinitionsTest {
     try (OwnRoles bank = OwnRoles.start(pairing.from, pairing.to, heads)) {
       bank.onBoth("CREATE ROLE alice LOGIN");
       bank.migrate(RIGHTS + POLICIES + RIGHTS_IN_POLICIES + TYPES);
+      bank.migrate(ACCOUNTS + NEW_UNIT.formatted("euros", 1) + NEW_UNIT.formatted("francs", 1));
       bank.migrate(
           "CREATE TABLE postings (id int PRIMARY KEY); CREATE FUNCTION counted(int) RETURNS int8"
               + " STABLE STRICT RETURN (SELECT count(*) FROM postings);"
@@ -115,6 +138,7 @@ class TodaysDefinitionsTest {
               + """
               CREATE TYPE entry AS (n int, k kind, amount numeric(4, 2), day date, t tally);
               CREATE FUNCTION tally_of(int, int) RETURNS tally STABLE STRICT RETURN ROW(counted($1) + $2, 'x'::text);
+              CREATE SCHEMA calc; REVOKE ALL ON SCHEMA calc FROM alice; CREATE TYPE calc.parts AS (a int, b int);
               CREATE OPERATOR ### (FUNCTION = counted, RIGHTARG = int);
               """
               + ONE_LINERS.formatted(1));
@@ -143,6 +167,7 @@ class TodaysDefinitionsTest {
       checkFunctionThatTakesNoGuard(bank);
       checkOldSnapshots(bank);
       checkReplacedTypes(bank);
+      checkOldPlans(bank);
       softly.assertAll();
     }
   }
@@ -157,6 +182,8 @@ class TodaysDefinitionsTest {
       expect(bank, "app", "1", withKeptPlan + EOD + report);
     }
     expectAtCutoff(bank, "42501", "SELECT by_activity()", "TABLE for_staff", "TABLE files");
+    expectAtCutoff(bank, "42501", PARALLEL + "SELECT in_worker('view')");
+    expectAtCutoff(bank, "42501", PARALLEL + "SELECT in_worker('table')");
     expectAtCutoff(
         bank, "1", "BEGIN; SELECT for_all(); FETCH c", "TABLE myself", "TABLE as_myself");
   }
@@ -169,8 +196,10 @@ class TodaysDefinitionsTest {
         "SELECT count(*) FROM cards",
         "TABLE lent",
         "SELECT count(*) FROM fines",
-        "SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode',"
-            + " 'debug_parallel_query'); SELECT count(*) FROM loans",
+        PARALLEL + "SELECT count(*) FROM loans",
+        "RESET tidemark.as_of; PREPARE p AS SELECT count(*) FROM loans; EXECUTE p; "
+            + EOD
+            + "EXECUTE p",
         "BEGIN; DECLARE c CURSOR FOR TABLE loans; FETCH c",
         "SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size"
             + " = 0; SELECT count(*) FROM loans");
@@ -222,6 +251,8 @@ class TodaysDefinitionsTest {
     expectAtCutoff(bank, "55000", "SELECT (as_row(1)).t", "SELECT as_code('AB')", "SELECT noted()");
     expect(bank, "alice", "(0,ab)(0,b,1.24,,\"(1,x)\")", "SELECT concat(coded('ab'), labelled())");
     expect(bank, "alice", "22001", "SELECT coded('abc')");
+    expect(bank, "alice", "' --  /* $b$ ", "SELECT (nested()).t");
+    expect(bank, "alice", "(1,1)(0,7)", "TABLE shares");
     expectAtCutoff(bank, "55000", "SELECT (coded('ab')).t", "SELECT (labelled()).k");
     expectAtCutoff(bank, "1", "TABLE books");
 
@@ -240,7 +271,7 @@ class TodaysDefinitionsTest {
     checkOneSnapshot(
         bank,
         "plain(1), parsed(1), for_values(1), (as_row(1)).n, (coded('ab')).n, (labelled()).n,"
-            + " (passed_on(1)).n, by_operator(1), quoted()");
+            + " (passed_on(1)).n, by_operator(1), quoted(), (nested()).n");
   }
 
   /** A posting arrives between the statement's own count and those of the calls. */
@@ -288,6 +319,34 @@ class TodaysDefinitionsTest {
       softly.assertThat(answer(present, "ROLLBACK; " + begin + "; " + report)).isEqualTo("102");
       bank.migrate("ALTER TYPE pair ADD ATTRIBUTE c int");
       softly.assertThat(answerOnce(present, report)).isEqualTo("40001");
+    }
+  }
+
+  /** Nor did it have the new rows together with the old function. */
+  private void checkOldPlans(OwnRoles bank) throws SQLException {
+    try (Connection open = Logins.connect("alice", bank.replica());
+        Connection old = Logins.connect("alice", bank.replica());
+        Connection holder = bank.replica().connect()) {
+      answer(open, "PREPARE p AS SELECT euros(euros) FROM accounts");
+      answer(open, "ROLLBACK; BEGIN ISOLATION LEVEL READ COMMITTED; EXECUTE p; EXECUTE p");
+      answer(old, "PREPARE p AS TABLE accounts");
+      answer(old, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE books");
+      bank.migrate(NEW_UNIT.formatted("euros", 10));
+      softly.assertThat(answerOnce(open, "EXECUTE p")).as("a kept plan").isIn("5", "40001");
+      softly.assertThat(answer(open, "ROLLBACK; EXECUTE p")).isEqualTo("5");
+      answerOnce(old, "EXECUTE p");
+      softly.assertThat(answer(old, "ROLLBACK; EXECUTE p")).isEqualTo("1");
+
+      // The function is inlined before the planner waits.
+      answer(holder, "SELECT pg_advisory_lock(7)");
+      CompletableFuture<String> report =
+          CompletableFuture.supplyAsync(
+              () -> bank.as("alice", "SELECT concat(francs(francs), held()) FROM accounts"),
+              task -> new Thread(task).start());
+      bank.await("alice", "SELECT count(*) FROM pg_locks WHERE objid = 7 AND NOT granted", "1");
+      bank.migrate(NEW_UNIT.formatted("francs", 10));
+      answer(holder, "SELECT pg_advisory_unlock(7)");
+      softly.assertThat(report.join()).as("a plan that was being made").isEqualTo("5");
     }
   }
 

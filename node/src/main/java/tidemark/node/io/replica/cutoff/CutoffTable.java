@@ -36,6 +36,7 @@ public record CutoffTable(Session session) {
                 "cursors",
                 "confirmation",
                 "meanings",
+                "planned-routines",
                 "guards",
                 "inlined-guards",
                 "askers",

@@ -19,6 +19,8 @@ import tidemark.node.base.postgres.Sql;
 record ViewConditions(String guard, String others, String ofShards, Map<String, String> ofColumns) {
   private static final String GUARD =
       "tidemark.guard(_tm_floor) AND tidemark.require_chosen_state(pg_catalog.current_setting('search_path'), CURRENT_USER)";
+  private static final String PLANNED_ROUTINES =
+      " AND tidemark.require_planned_routines(tidemark.routines_planning(tidemark.routines_version()))";
 
   /** None of the relations may be closed on this server, and none have changed since the LSN. */
   static ViewConditions onServer(
@@ -83,7 +85,7 @@ record ViewConditions(String guard, String others, String ofShards, Map<String, 
                             ofColumns.containsKey(column) ? guarded(column) : shown.apply(column))
                     .collect(Collectors.joining(", ")),
             "versions", versions,
-            "guard", guard,
+            "guard", "(" + guard + ")" + PLANNED_ROUTINES,
             "others",
                 others
                     + (isOnHead() ? ofShards : Sql.load(ViewConditions.class, "hide-tags.sql"))));

@@ -16,7 +16,9 @@ BEGIN
         refuse_replaced_views, has_source_role, is_own_session, refuse_null, refuse_missing, create_index, drop_index,
         as_of_lsn, find_cutoff, oldest_cutoff, require_direct_policies, refuse_changed_since_cutoff, key_of_pin, pin, unpin,
         announce_reader, check_cursors, mark_cursors, refuse_cursor, mark_of, only_chooses_state, confirm, note_confirmation, confirmation,
-        require_no_earlier_cursor, require_chosen_state, unguarded_lsns, is_left_to_shards, guarded_below, require_unasked_reader, require_view, refuse_new_definition}'::text[])
+        require_no_earlier_cursor, require_chosen_state, unguarded_lsns, is_left_to_shards,
+        require_planned_routines, routines_planning, routines_version,
+        guarded_below, require_unasked_reader, require_view, refuse_new_definition}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);

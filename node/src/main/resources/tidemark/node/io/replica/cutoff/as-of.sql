@@ -35,11 +35,11 @@ BEGIN
     HINT = 'Use a later cut-off. "tidemark export --as-of" keeps a state across a migration.';
 END $$;
 
--- The relations that this transaction has locked. A parallel worker goes by its leader's.
+-- The relations that this transaction has locked. A parallel worker has its leader's too.
 CREATE FUNCTION tidemark_data.locked_by_reader() RETURNS SETOF oid LANGUAGE plpgsql STABLE PARALLEL SAFE ROWS 10 AS $$
 BEGIN
   RETURN QUERY SELECT relation FROM pg_locks
-  WHERE pid = (SELECT coalesce(leader_pid, pid) FROM pg_stat_get_activity(pg_backend_pid())) AND relation >= 16384;
+  WHERE pid IN (pg_backend_pid(), (SELECT leader_pid FROM pg_stat_get_activity(pg_backend_pid()))) AND relation >= 16384;
 END $$;
 
 -- The tables with a policy that has a subquery, or calls a user's function, also by an operator or a cast.

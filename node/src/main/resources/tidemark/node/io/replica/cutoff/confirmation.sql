@@ -20,16 +20,11 @@ BEGIN
   DISCARD PLANS;
 END $$;
 
--- For tidemark.consistent_lsn(). Returns its argument. A guarded function that had to stay IMMUTABLE may be in a plan
--- that was made since the last call, at the present.
+-- For tidemark.consistent_lsn(). Returns its argument. Each call counts, since plans may have been made at the present
+-- after the last.
 CREATE FUNCTION tidemark.confirm(lsn int8) RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL UNSAFE AS $$
 BEGIN
-  IF coalesce(current_setting('tidemark.as_of', true), '') = '' THEN
-    RETURN lsn;
-  ELSIF current_setting('tidemark.confirmed', true) IS DISTINCT FROM tidemark.confirmation(lsn) OR EXISTS (
-      SELECT FROM pg_depend
-      WHERE (classid, refclassid) = ('pg_attrdef'::regclass, 'pg_proc'::regclass)
-        AND (SELECT tidemark.guarded_below(oid) FROM pg_proc WHERE oid = refobjid AND provolatile = 'i') > lsn) THEN
+  IF current_setting('tidemark.as_of', true) <> '' THEN
     PERFORM tidemark.require_no_earlier_cursor();
     PERFORM tidemark.note_confirmation(lsn);
   END IF;

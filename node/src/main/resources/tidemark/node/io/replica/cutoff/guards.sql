@@ -144,6 +144,7 @@ DECLARE
   arguments text := format(
     '(%L, %L, %L)', lower(f.kind) || ' ' || m.qualified, m.guarded_below, CASE WHEN m.replaces THEN m.noted_in ELSE '1' END);
 BEGIN
+  PERFORM tidemark_data.raise_routines_version() WHERE m.replaces AND f.kind = 'ROUTINE';
   IF m.guarded_below > 0 AND m.form IS DISTINCT FROM 'aggregate' THEN
     statement := CASE f.kind
       WHEN 'VIEW' THEN tidemark_data.guarded_view(id, statement, m, arguments)

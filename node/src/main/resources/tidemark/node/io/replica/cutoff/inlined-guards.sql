@@ -27,27 +27,58 @@ EXCEPTION
     RETURN false;
 END $$;
 
--- The expression that a VOLATILE SQL function consists of, without its alias. Null if it is not inlined.
+-- SQL with a blank for each comment, and the same with one for each string too.
+CREATE FUNCTION tidemark_data.without_comments(given text, OUT body text, OUT code text) LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  rest text COLLATE "C" := given;
+  token text COLLATE "C" := '';
+  depth int := 0;
+BEGIN
+  body := '';
+  code := '';
+  WHILE rest <> '' LOOP
+    token := substring(rest FROM CASE
+      WHEN depth > 0 THEN '^(?:/[*]|[*]/|[^/*]+|.)'
+      WHEN token ~* '\me$' AND rest ^@ '''' THEN $re$^'(?:[^'\\]|\\.)*'?$re$
+      WHEN token ~ '\w$' AND rest ^@ '$' THEN '^[$\w]+'
+      ELSE $re$^(?:/[*]|--[^\n\r]*|'[^']*'|"[^"]*"|[$](?!\d)[^\s$]*[$]|[^-/'"$]+|.)$re$ END);
+    IF depth > 0 OR token = '/*' OR token ^@ '--' THEN
+      depth := depth + CASE token WHEN '/*' THEN 1 WHEN '*/' THEN -1 ELSE 0 END;
+      body := body || ' ';
+      code := code || ' ';
+    ELSIF token ^@ '''' OR token ~ '^[$].*[$]$' AND code !~ '\w$' THEN
+      token := CASE WHEN token ^@ '$' THEN token || split_part(rest, token, 2) || token ELSE token END;
+      body := body || token;
+      code := code || ' ';
+    ELSE
+      body := body || token;
+      code := code || token;
+    END IF;
+    rest := substr(rest, length(token) + 1);
+  END LOOP;
+END $$;
+
+-- The expression that a VOLATILE SQL function consists of, without its alias and comments. Null if it is not inlined.
 CREATE FUNCTION tidemark_data.inlined_expression(id oid) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  body text COLLATE "C" := (
+  body text COLLATE "C";
+  code text COLLATE "C";
+BEGIN
+  SELECT plain.* INTO body, code
+  FROM tidemark_data.without_comments((
     SELECT coalesce(regexp_replace(pg_get_function_sqlbody(id), '^BEGIN ATOMIC(.*)END$', '\1'), prosrc) FROM pg_proc p, pg_language l
     WHERE (p.oid, l.oid, lanname, prokind, provolatile) = (id, prolang, 'sql', 'f', 'v') AND NOT prosecdef AND NOT proretset
-      AND proconfig IS NULL AND prorettype NOT IN ('record'::regtype, 'void'::regtype));
-  blank text := '(?:\s|--[^\n]*(?=\n|$)|/\*(?:[^*]|\*+[^*/])*\*+/)';
-BEGIN
-  body := substring(body FROM format('(?i)^%s*(?:select|return)\M(.*)', blank));
-  IF body ~ '[.]\s*[*]' OR EXISTS (
-      SELECT FROM regexp_matches(body, '(\w+)"?\s*[(]', 'g') called JOIN pg_proc ON proname = ANY (ARRAY[called[1], lower(called[1])]::name[])
+      AND proconfig IS NULL AND prorettype NOT IN ('record'::regtype, 'void'::regtype))) plain;
+  body := regexp_replace(substring(body FROM '(?i)^\s*(?:select|return)\M(.*)'), '[\s;]+$', '');
+  IF code ~ '[.]\s*[*]' OR EXISTS (
+      SELECT FROM regexp_matches(code, '(\w+)"?\s*[(]', 'g') called JOIN pg_proc ON proname = ANY (ARRAY[called[1], lower(called[1])]::name[])
       WHERE proretset) THEN
     RETURN NULL;
   END IF;
-  -- A comment may end it. The last word is left out only if the text is no expression with it.
+  -- The last word is left out only if the text is no expression with it.
   RETURN (
-    SELECT candidate || E'\n'
-    FROM regexp_replace(body, format(';(?:%s|;)*$', blank), '') statement,
-      unnest(ARRAY[body, statement, regexp_replace(statement, format('(?i)(\mas\s*)?(\m\w+|("[^"]*")+)%s*$', blank), '')]) candidate
-    WHERE body IS NOT NULL AND tidemark_data.is_expression(candidate || E'\n') LIMIT 1);
+    SELECT candidate FROM unnest(ARRAY[body, regexp_replace(body, '(?i)(\mas\s*)?(\m\w+|("[^"]*")+)$', '')]) candidate
+    WHERE body IS NOT NULL AND tidemark_data.is_expression(candidate) LIMIT 1);
 END $$;
 
 -- Whether an expression, without its comments and literals, may call more than those of PostgreSQL's functions that read
@@ -56,7 +87,8 @@ CREATE FUNCTION tidemark_data.may_call_reader(code text) RETURNS bool LANGUAGE p
 BEGIN
   RETURN EXISTS (
       SELECT FROM tidemark_data.meaning
-      WHERE kind IN ('CAST', 'OPERATOR') AND code COLLATE "C" ~* '[-+*/<>=~!@#%^&|`?:]|\mcast\M'
+      WHERE kind = 'CAST' AND code COLLATE "C" ~* '::|\mcast\M'
+        OR kind = 'OPERATOR' AND strpos(replace(code, '!=', '<>'), substring(qualified COLLATE "C" FROM '[-+*/<>=~!@#%^&|`?]+(?= *[(])')) > 0
         OR kind = 'ROUTINE' AND name = ANY (ARRAY(SELECT tidemark_data.words_of(code))::name[]))
     OR EXISTS (
       SELECT FROM regexp_matches(lower(code COLLATE "C"), '([^[:space:]!#%-/:-@[-^{-~]+)\s*[(]', 'g') called
@@ -70,8 +102,7 @@ END $$;
 CREATE FUNCTION tidemark_data.guarded_expression(id oid, guard text, OUT is_needed bool, OUT expression text) LANGUAGE plpgsql AS $$
 DECLARE
   inlined text := tidemark_data.inlined_expression(id);
-  code text COLLATE "C" := regexp_replace(
-    inlined COLLATE "C", $re$'[^']*'|[$]\w*[$](?:(?![$]\w*[$]).)*[$]\w*[$]|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, ' ', 'g');
+  code text COLLATE "C" := (tidemark_data.without_comments(inlined)).code;
   routine pg_proc;
   result pg_type;
 BEGIN
@@ -85,7 +116,11 @@ BEGIN
     INTO expression FROM pg_attribute
     WHERE attrelid = result.typrelid AND attnum > 0 AND NOT attisdropped
     HAVING is_needed AND count(*) > 1
-      AND (result.typnamespace = routine.pronamespace OR has_schema_privilege('public', result.typnamespace, 'USAGE'));
+      AND (routine.prosqlbody IS NOT NULL OR has_schema_privilege('public', result.typnamespace, 'USAGE') OR EXISTS (
+        -- The text needs that schema anyway.
+        SELECT FROM tidemark_data.meaning
+        WHERE kind = 'ROUTINE' AND name = ANY (ARRAY(SELECT tidemark_data.words_of(code))::name[]) AND name <> routine.proname
+        GROUP BY name HAVING bool_and(to_regnamespace(quote_ident(schema)) = result.typnamespace)));
   ELSE
     is_needed := code ~ '[\w"]\s*[(]' OR tidemark_data.may_call_reader(code);
     expression := CASE WHEN is_needed THEN

@@ -47,6 +47,7 @@ CREATE FUNCTION tidemark_data.note_unguarded_change(what text, since int8, until
 BEGIN
   INSERT INTO tidemark_data.unguarded_change SELECT $1, $2, $3 EXCEPT TABLE tidemark_data.unguarded_change;
   PERFORM tidemark_data.set_unguarded_lsns(tidemark.unguarded_lsns() + multirange(int8range(since, until)));
+  PERFORM tidemark_data.raise_routines_version();
 END $$;
 
 -- One row. The tables above are complete from the first LSN up to the second.
@@ -211,6 +212,8 @@ BEGIN
   INSERT INTO tidemark_data.former_meaning
   SELECT kind, qualified, arguments, schema, name, form, uses, since, at, pg_current_xact_id() FROM ended;
   has_ended := FOUND;
+  PERFORM tidemark_data.raise_routines_version()
+  WHERE has_ended AND EXISTS (SELECT FROM tidemark_data.former_meaning WHERE (until, kind) = (at, 'ROUTINE'));
   INSERT INTO tidemark_data.meaning
   SELECT object, kind, qualified, arguments, schema, name, digest, form, uses, names_reader, asks_reader, begun, guarded_below,
     noted_in, replaces, opens_cursor
