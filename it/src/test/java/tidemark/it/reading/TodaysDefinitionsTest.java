@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.postgresql.PGConnection;
 import tidemark.it.fixture.Logins;
 import tidemark.it.fixture.OwnRoles;
 import tidemark.it.fixture.Pairing;
@@ -225,8 +226,8 @@ class TodaysDefinitionsTest {
     expect(bank, "alice", "{a,b,c}", "TABLE kinds");
   }
 
-  /** As psql sends them with FETCH_COUNT. */
-  private void checkCallsAsCursors(OwnRoles bank) {
+  /** As psql sends them with FETCH_COUNT, and JDBC with a fetch size. */
+  private void checkCallsAsCursors(OwnRoles bank) throws SQLException {
     String fetch =
         "BEGIN; DECLARE _psql_cursor NO SCROLL CURSOR FOR\n"
             + "%s; FETCH FORWARD 9 FROM _psql_cursor; CLOSE _psql_cursor; COMMIT; ";
@@ -238,6 +239,16 @@ class TodaysDefinitionsTest {
         "1",
         "SET tidemark.as_of = eod; " + fetch.formatted("SELECT tidemark.consistent_lsn()") + read);
     expect(bank, "alice", "1", pin + read + pin + read);
+    try (Connection reader = Logins.connect("alice", bank.replica())) {
+      reader.unwrap(PGConnection.class).setDefaultFetchSize(9);
+      reader.setAutoCommit(false);
+      softly.assertThat(
+          onceOpen(
+              () -> {
+                reader.rollback();
+                return answerOnce(reader, EOD + "TABLE secrets");
+              })).isEqualTo("1");
+    }
   }
 
   private void checkGuardedOneLiners(OwnRoles bank) throws SQLException {

@@ -7,8 +7,9 @@ CREATE FUNCTION tidemark.mark_of(name text, opened timestamptz) RETURNS text LAN
     to_hex(hashtextextended(coalesce(current_setting('tidemark.as_of', true), ''), 0)));
 
 -- Some clients send each query as DECLARE CURSOR, and so also the call that chooses a state. That cursor reads no table.
+-- Nor does the portal in which a driver has run a SET.
 CREATE FUNCTION tidemark.only_chooses_state(statement text) RETURNS bool LANGUAGE sql IMMUTABLE PARALLEL SAFE
-  RETURN regexp_replace(statement COLLATE "C", '--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', ' ', 'g')
+  RETURN statement COLLATE "C" ~* '^\s*(re)?set\s[^;]*$' OR regexp_replace(statement COLLATE "C", '--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', ' ', 'g')
     ~* '^(\s*(begin|savepoint)[\w\s"]*;)*\s*declare\s[\w\s"]*\sfor\s+select\s+(\*\s*from\s+)?tidemark\.(consistent_lsn|pin)\s*\(\s*\)(::\w+)?(\s+(as\s+)?[\w"]+)?\s*(;\s*fetch[\w\s"]*)?;?\s*$';
 
 -- Marks the session's cursors, or raises an error. One that has been held over a commit has all its rows, and needs no mark.
