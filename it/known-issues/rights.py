@@ -1,5 +1,4 @@
 """Roles, policies and owners."""
-import contextlib
 
 from cluster import eventually
 from replica_locks import staged

@@ -8,15 +8,13 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 |---|---|
 | Lost data | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
 | Lost data | [`tidemark_cutoff.create()` lacks a table that is being resynced](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) |
-| Wrong answer | [A changed type shows at a cut-off where no guard sees its use](a-new-label-shows-at-a-cutoff-without-a-guard.md) |
+| Wrong answer | [A change that has no guard shows in a query that reads no table](a-new-label-shows-at-a-cutoff-without-a-guard.md) |
 | Wrong answer | [A closed server answers by its old views and functions, if they read no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
-| Wrong answer | [A guarded function that builds a row can read a later state than its statement](a-guarded-row-constructor-can-get-its-own-snapshot.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promoted table ignores `tidemark.as_of`](a-promoted-table-ignores-as-of.md) |
 | Wrong answer | [A reader's own search goes by the replica's built-in dictionary](a-readers-own-search-goes-by-the-replicas-dictionaries.md) |
 | Wrong answer | [A revert can splice two histories into a logical stream that is not decoded twice](a-revert-can-splice-the-replication-stream.md) |
-| Wrong answer | [An old snapshot runs an aggregate that has been replaced since](an-old-snapshot-runs-a-replaced-aggregate.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
@@ -30,8 +28,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A few readers of a table with many partitions fill the replica's lock table](readers-of-a-parent-fill-the-lock-table.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A job that drops inactive slots takes Tidemark's](a-job-that-drops-inactive-slots-takes-tidemarks.md) |
-| Stop | [A new head refuses unchanged tables at a cut-off](a-new-head-refuses-unchanged-tables-at-a-cutoff.md) |
-| Stop | [A policy's new function can still close its table at earlier cut-offs](a-policys-new-function-can-close-a-table-at-a-cutoff.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
@@ -226,6 +222,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A generated column got other values after a change to the source's text search or collations](a-generated-column-outlived-a-change-on-the-source.md) |
 | Wrong answer | [A generated column of `JSON_VALUE` or `age` followed the writer's session](a-generated-date-followed-the-writers-session.md) |
 | Wrong answer | [A generated column that the replica computes differed for good](a-generated-column-differed-for-good.md) |
+| Wrong answer | [A guarded function that builds a row could read a later state than its statement](a-guarded-row-constructor-can-get-its-own-snapshot.md) |
 | Wrong answer | [A head answered after a promotion that had left no trace on it, nor on anything that its gate could reach](a-spare-head-opens-if-no-gate-has-seen-the-promotion.md) |
 | Wrong answer | [A head denied a table that was changed after its shard's old disk was made](head-denies-a-table-that-an-old-shard-lacks.md) |
 | Wrong answer | [A head denied a table while its shard was restored from a dump](head-denied-a-table-while-its-shard-was-restored.md) |
@@ -298,6 +295,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A schema that the source had dropped was in the promoted database](a-dropped-schema-stays-on-the-replica.md) |
 | Wrong answer | [A second site lost the source's functions in a switchover](a-second-site-lost-its-functions-in-a-switchover.md) |
 | Wrong answer | [A server's new disk forgot the apply nodes that may reopen its old one](new-disk-forgot-who-may-reopen-the-old-one.md) |
+| Wrong answer | [A session's second visit to a cut-off kept a plan of the present](a-second-visit-to-a-cutoff-kept-a-plan-of-the-present.md) |
 | Wrong answer | [A single server denied a table before its drop was published](table-was-denied-before-its-drop-was-published.md) |
 | Wrong answer | [A site that waits for closed tables opened below what its readers had seen](waiting-site-opened-below-what-readers-had-seen.md) |
 | Wrong answer | [A site that was restored to its time as the primary answered, and took writes](a-restored-former-primary-took-writes.md) |
@@ -307,6 +305,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A spare head opened on a copy that the promotion had asked, and told nothing](a-spare-head-opened-on-a-copy-that-the-promotion-had-asked.md) |
 | Wrong answer | [A spliced history was published before its second reading](a-spliced-history-was-published-before-its-second-reading.md) |
 | Wrong answer | [A stale ZooKeeper read could let the gate believe a deposed capture](stale-zookeeper-read-let-the-gate-believe-a-deposed-capture.md) |
+| Wrong answer | [A statement ran the old function on a deployment's new rows](a-statement-ran-an-old-function-on-new-rows.md) |
 | Wrong answer | [A statement that was prepared while its table was closed missed rows for good](statement-prepared-on-a-stand-in-missed-rows.md) |
 | Wrong answer | [A subquery or a cursor through a head lost rows, with no fault](a-subquery-through-a-head-lost-rows.md) |
 | Wrong answer | [A switchover's comparison missed what only the new primary had](a-switchover-missed-what-only-the-new-primary-had.md) |
@@ -367,6 +366,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [An export's sequence was below its rows](an-exported-sequence-was-below-its-rows.md) |
 | Wrong answer | [An extension's type compared and sorted as text](an-extensions-type-compared-as-text.md) |
 | Wrong answer | [An initial sync left out a table that was dropped just after its snapshot](initial-sync-left-out-a-table-dropped-after-its-snapshot.md) |
+| Wrong answer | [An old snapshot ran an aggregate that had been replaced since](an-old-snapshot-runs-a-replaced-aggregate.md) |
 | Wrong answer | [An old snapshot read old rows by a new view](an-old-snapshot-read-by-a-new-view.md) |
 | Wrong answer | [An old snapshot saw empty tables after a rebuild](old-snapshot-saw-empty-tables-after-a-rebuild.md) |
 | Wrong answer | [An old source that was restored answered, and took writes](restored-old-source-answered-and-took-writes.md) |
@@ -381,6 +381,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [DDL that fired no event trigger showed half a transaction](ddl-without-a-trigger-shows-half-a-transaction.md) |
 | Wrong answer | [During a promotion, ordinary readers got 42501 for their schema](a-promotion-denied-readers-their-schema.md) |
 | Wrong answer | [During a promotion, readers of a table with row security get 42501](a-promotion-denies-readers-a-limited-table.md) |
+| Wrong answer | [Dynamic SQL saw a changed type at a cut-off](dynamic-sql-saw-a-new-label-at-a-cutoff.md) |
 | Wrong answer | [Edited stop words went unnoticed for good](edited-stop-words-went-unnoticed.md) |
 | Wrong answer | [Invoice numbers repeated after a failover](invoice-numbers-repeated-after-a-failover.md) |
 | Wrong answer | [Many views arrived after the rows of their commit](many-views-arrived-after-their-commit.md) |
@@ -548,6 +549,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [Default privileges reached Tidemark's schema on the source](default-privileges-reached-tidemarks-schema-on-the-source.md) |
 | Security | [Dropping a role on the source gave it its revoked memberships back](a-dropped-role-got-its-memberships-back.md) |
 | Security | [Functions that give rights were open to all during a promotion](functions-were-open-to-all-during-a-promotion.md) |
+| Security | [In a parallel worker, a cut-off gave a dismissed role its access back](a-parallel-worker-gave-a-right-back-at-a-cutoff.md) |
 | Security | [On a single server, a REVOKE on a table that was being renamed was lost](revoke-during-a-rename-was-lost-on-a-single-server.md) |
 | Security | [On the former source, a table's storage had no row security](the-old-sources-storage-had-no-row-security.md) |
 | Security | [Readers of the replica got past the source's row security and column grants](row-security-and-column-grants-were-dropped.md) |
@@ -599,6 +601,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A failure between two actions put a copy's session out of step for good](a-failed-upkeep-put-a-copys-session-out-of-step.md) |
 | Stop | [A first copy at a new address left the second site behind](a-first-copy-at-a-new-address-left-the-second-site-behind.md) |
 | Stop | [A full disk left ZooKeeper's epochs out of order](a-full-disk-left-zookeepers-epochs-out-of-order.md) |
+| Stop | [A guarded function that builds a row denied a view at the present](a-guard-needed-the-use-of-a-private-schema.md) |
 | Stop | [A head could not redefine a view that has a text column](a-head-could-not-redefine-a-view-with-text.md) |
 | Stop | [A head kept a wrong password after the password file was put right](a-head-kept-a-password-that-had-been-taken-back.md) |
 | Stop | [A head stayed on the copy that lacked a cut-off](a-head-read-the-copy-that-lacked-a-cutoff.md) |
@@ -613,6 +616,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A moved row that was lost before a schema change was awaited for ever](lost-moved-row-before-a-schema-change-is-awaited-for-ever.md) |
 | Stop | [A namesake or a comment kept a policy from being carried](a-namesake-or-a-comment-kept-a-policy-from-being-carried.md) |
 | Stop | [A new aggregate with two overloads closed every table at earlier cut-offs](a-new-overloaded-aggregate-closed-a-cutoff.md) |
+| Stop | [A new head refused unchanged tables at a cut-off](a-new-head-refuses-unchanged-tables-at-a-cutoff.md) |
 | Stop | [A new partition gave the rightful readers of a view 42501](a-new-partition-denied-the-readers-of-a-view.md) |
 | Stop | [A node and a first copy that returned empty left the other copies and the heads behind](a-fresh-start-left-the-other-copies-behind.md) |
 | Stop | [A node hung at its start, without a word](node-hung-at-its-start-without-a-word.md) |
@@ -626,6 +630,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A planned promotion refused a partition key with a collation of its own](promotion-refused-a-partition-keys-collation.md) |
 | Stop | [A planned promotion set off a pending `resync --all`, and left readers refused](a-planned-promotion-set-off-a-resync-and-left-it.md) |
 | Stop | [A policy on a column named `pg_type` denied its table](a-policy-on-a-column-named-pg-type-denied.md) |
+| Stop | [A policy's new function still closed its table at earlier cut-offs](a-policys-new-function-can-close-a-table-at-a-cutoff.md) |
 | Stop | [A power loss soon after a restart left a gap in ZooKeeper's log, and the cluster did not start](a-power-loss-left-a-gap-in-zookeepers-log.md) |
 | Stop | [A primary key `WITHOUT OVERLAPS` closed its table](a-key-without-overlaps-closed-its-table.md) |
 | Stop | [A promoted database had three closed tables when it became a source](promoted-database-had-closed-tables-as-a-source.md) |
@@ -781,6 +786,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [With `[existing]`, a lost replica could not be replaced at a new address](existing-servers-refused-a-replacement-at-a-new-address.md) |
 | Stop | [With `row_security = off`, a table's owner was denied its own table](row-security-off-denied-a-tables-owner.md) |
 | Stop | [With `track_counts = off`, old row versions were never removed](old-versions-stay-without-statistics.md) |
+| Stop | [With a fetch size, JDBC could not confirm a cut-off in the string that sets it](a-drivers-set-passed-for-an-open-cursor.md) |
 | Stop | [With a plain role, `check` and `resync --all` failed if a schema got its first table after `tidemark grants`](plain-role-is-refused-a-schema-with-its-first-table.md) |
 | Stop | [With a plain role, a pinned parallel report was told that its pin had ended](a-parallel-worker-missed-its-pin.md) |
 | Stop | [With a plain role, a rebuild from the source failed for good on a newer table](rebuild-with-a-plain-role-failed-on-a-newer-table.md) |

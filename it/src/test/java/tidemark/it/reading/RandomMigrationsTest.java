@@ -30,10 +30,10 @@ import tidemark.lab.rig.Site;
 
 /**
  * Records the source's answers at each cut-off and pin, and asks again after random migrations,
- * kills, moves of the name and the loss of a head. Each answer is the same or a refusal. An ordinary owner restores
- * each export, and gets the same. {@code -Dbooks.seed} and {@code -Dbooks.rounds} make a wider
- * search, and {@code -Dbooks.thorough} repeats all exports in each round, and everything after the
- * rebuild of a copy.
+ * kills, moves of the name and the loss of a head. Each answer is the same or a refusal. An
+ * ordinary owner restores each export, and gets the same. {@code -Dbooks.seed} and {@code
+ * -Dbooks.rounds} make a wider search, and {@code -Dbooks.thorough} repeats all exports in each
+ * round, and everything after the rebuild of a copy.
  */
 class RandomMigrationsTest {
   private static final long SEED = Long.getLong("books.seed", 1);

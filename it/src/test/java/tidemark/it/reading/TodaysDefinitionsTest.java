@@ -242,12 +242,14 @@ class TodaysDefinitionsTest {
     try (Connection reader = Logins.connect("alice", bank.replica())) {
       reader.unwrap(PGConnection.class).setDefaultFetchSize(9);
       reader.setAutoCommit(false);
-      softly.assertThat(
-          onceOpen(
-              () -> {
-                reader.rollback();
-                return answerOnce(reader, EOD + "TABLE secrets");
-              })).isEqualTo("1");
+      softly
+          .assertThat(
+              onceOpen(
+                  () -> {
+                    reader.rollback();
+                    return answerOnce(reader, EOD + "TABLE secrets");
+                  }))
+          .isEqualTo("1");
     }
   }
 
@@ -299,7 +301,10 @@ class TodaysDefinitionsTest {
     }
     // After a 40001 it is run again.
     int more = calls.split(", ").length;
-    softly.assertThat(counts.join()).as("the counts of %s", calls).matches("([0-2])\\1{" + more + "}");
+    softly
+        .assertThat(counts.join())
+        .as("the counts of %s", calls)
+        .matches("([0-2])\\1{" + more + "}");
   }
 
   private void checkFunctionThatTakesNoGuard(OwnRoles bank) throws SQLException {

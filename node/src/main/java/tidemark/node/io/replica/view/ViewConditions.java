@@ -76,19 +76,21 @@ record ViewConditions(String guard, String others, String ofShards, Map<String, 
         ViewConditions.class,
         "view.sql",
         Map.of(
-            "schema", schema,
-            "view", name,
+            "schema",
+            schema,
+            "view",
+            name,
             "columns",
-                columns.stream()
-                    .map(
-                        column ->
-                            ofColumns.containsKey(column) ? guarded(column) : shown.apply(column))
-                    .collect(Collectors.joining(", ")),
-            "versions", versions,
-            "guard", "(" + guard + ")" + PLANNED_ROUTINES,
+            columns.stream()
+                .map(
+                    column -> ofColumns.containsKey(column) ? guarded(column) : shown.apply(column))
+                .collect(Collectors.joining(", ")),
+            "versions",
+            versions,
+            "guard",
+            "(" + guard + ")" + PLANNED_ROUTINES,
             "others",
-                others
-                    + (isOnHead() ? ofShards : Sql.load(ViewConditions.class, "hide-tags.sql"))));
+            others + (isOnHead() ? ofShards : Sql.load(ViewConditions.class, "hide-tags.sql"))));
   }
 
   /** The planner is left with the bare column. */
