@@ -23,31 +23,6 @@ def superusers_session_holds_up_a_drop(rig):
         assert rig.caught_up(10), "one reader holds up every table"
 
 
-@expected_to_fail("promotion-overflows-the-lock-table", fails_with="out of shared memory")
-@case(config="channels = 1")
-def promotion_takes_back_a_change_of_many_tables(rig):
-    """The source is lost when the replica has made half of a large migration. Advisory locks stand for many more tables."""
-    each = "DO $$ BEGIN FOR n IN 1..100 LOOP EXECUTE format('%s', n); END LOOP; END $$;"
-    rig.follow(each % "CREATE TABLE t%s (id int PRIMARY KEY)")
-    staged(lambda: rig.replica.sql("SELECT 1 FROM tidemark.definitions"), "no definitions")
-    with contextlib.closing(session(rig.replica)) as holder:
-        (storage,), = ask(holder, "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_bystander_[0-9]+$'")
-        ask(holder, f"BEGIN; LOCK {storage} IN SHARE MODE")
-        rig.source.sql(each % "ALTER TABLE t%s ADD note text" + "INSERT INTO bystander DEFAULT VALUES")
-        staged(lambda: rig.replica.sql("SELECT 1 FROM pg_attribute WHERE attrelid::regclass::text ~ 'current_t100_' AND attname = 'note'"),
-               "the migration has not arrived")
-        rig.source.stop()
-        rig.kill()
-        rig.replica.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name ~ '^tidemark '")
-        ask(holder, """ROLLBACK; DO $$ DECLARE held int := 0; BEGIN
-                         LOOP PERFORM pg_advisory_lock(held + 1); held := held + 1; END LOOP;
-                       EXCEPTION WHEN out_of_memory THEN
-                         FOR i IN 1..400 LOOP PERFORM pg_advisory_unlock(i); END LOOP;
-                       END $$""")
-        code, said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri, timeout=300)
-    assert not code, said
-
-
 @expected_to_fail("renamed-table-refuses-while-another-shard-is-stalled", fails_with="a reader gets: 40001")
 @case(Cluster, **TWO_SHARDS, config=ON_SHARD_0)
 def renamed_table_refuses_while_another_shard_is_stalled(rig):

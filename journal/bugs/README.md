@@ -29,7 +29,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
 | Stop | [A job that drops inactive slots takes Tidemark's](a-job-that-drops-inactive-slots-takes-tidemarks.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
-| Stop | [A promotion that must take back a change to very many tables runs out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A row that fills its page holds every table](a-row-that-fills-its-page-holds-every-table.md) |
 | Stop | [A second site needs an operator if the node and the first copy are lost, and the source has no record either](second-site-needs-an-operator-if-the-source-has-no-record-either.md) |
@@ -641,6 +640,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A promotion made a new table's deferrable constraint immediate](promotion-made-a-deferred-constraint-immediate.md) |
 | Stop | [A promotion of a replica older than 18 could leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
+| Stop | [A promotion that had to take back a change to very many tables ran out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
 | Stop | [A promotion took a carried type away from users' tables and views](a-promotion-took-a-carried-type-from-users-tables.md) |
 | Stop | [A publication of all tables on the replica stopped it](a-publication-on-the-replica-stopped-it.md) |

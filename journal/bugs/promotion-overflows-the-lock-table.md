@@ -1,6 +1,6 @@
-# A promotion that must take back a change to very many tables runs out of locks
+# A promotion that had to take back a change to very many tables ran out of locks
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** Known before this round.
 
@@ -8,8 +8,11 @@ Open. Stop.
 
 **Cause.** A promotion takes back all rows and schema changes above its LSN in one transaction.
 
-**What was tried.** Nothing was built. In steps it would have to keep the later catalogs until the rows are done, since they say how to find those.
+**Fix.** If that runs out of locks, the schema changes are first taken back from the latest on, some ten tables to a transaction (`RewindToLsn.takeBackSomeChanges`). All that the rows need of the later catalogs is which keys were redefined,
+so the first step stores that. The catalogs in between are no state of the source's, so the server refuses readers from then on, with 40001, until their tables are converted.
 
-**How to avoid it.** Raise `max_locks_per_transaction` on the replica, restart that, and run `promote` again.
+**Limits.** The rows are still taken back in one transaction, with a few locks for each table that has rows above the LSN. So are the views of an unfinished migration, whose number apply bounds.
 
-**Test.** `promotion_takes_back_a_change_of_many_tables` in [it/known-issues](../../it/known-issues), expected to fail.
+**Cost.** One attempt that fails, and only where the promotion failed before.
+
+**Test.** `HalfMadeMigrationTest`. `DdlBacklogTest` takes a backlog back one change at a time.

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.OpenTransaction;
@@ -140,6 +141,13 @@ class DdlBacklogTest {
         session.execute("SAVEPOINT ahead");
         new RewindToLsn(session, state.getKey()).run(false, false, Map.of());
         assertThat(contents(session)).as("at %s", state.getKey()).isEqualTo(state.getValue());
+        session.execute("ROLLBACK TO ahead");
+      }
+      for (Lsn commit : Stream.of(0, 9, 18).map(List.copyOf(states.keySet())::get).toList()) {
+        RewindToLsn inSteps = new RewindToLsn(session, commit);
+        while (inSteps.takeBackSomeChanges(false, 1)) {}
+        inSteps.run(false, false, Map.of());
+        assertThat(contents(session)).as("in steps to %s", commit).isEqualTo(states.get(commit));
         session.execute("ROLLBACK TO ahead");
       }
     }

@@ -36,6 +36,11 @@ import tidemark.node.io.replica.view.ReaderSchema;
  * still be inspected.
  */
 final class PromotionPlanner {
+  /** PostgreSQL gives this for a full lock table. */
+  private static final String OUT_OF_MEMORY = "53200";
+
+  private static final int TABLES_PER_STEP = 10;
+
   private final ChosenServers chosen;
   private final PromotionInputs inputs;
   private final PromotionChoice choice;
@@ -132,13 +137,41 @@ final class PromotionPlanner {
     new CarriedObjects(session).withdraw();
     session.execute(String.join(";\n", session.texts(Sql.load(getClass(), "unhide-routines.sql"))));
     Map<Integer, RewindToLsn.Undone> large = new ParallelRewind(copy, lsn).run();
+    try {
+      rewindAtOnce(copy, large);
+    } catch (SQLException e) {
+      if (!OUT_OF_MEMORY.equals(e.getSQLState())) {
+        throw e;
+      }
+      session.execute("ROLLBACK");
+      takeBackSchemaInSteps(copy);
+      rewindAtOnce(copy, large);
+    }
+    copy.endWatch();
+  }
+
+  /** For a lock table that is too small. Readers get 40001 until their tables are converted. */
+  private void takeBackSchemaInSteps(SiteServer copy) throws SQLException, InterruptedException {
+    Session session = copy.session();
+    session.execute("DELETE FROM tidemark.serving");
+    copy.awaitOrEndReaders();
+    for (boolean more = true; more; ) {
+      session.execute("BEGIN");
+      more =
+          new RewindToLsn(session, lsn).takeBackSomeChanges(copy.isBehindHead(), TABLES_PER_STEP);
+      session.execute("COMMIT");
+    }
+  }
+
+  private void rewindAtOnce(SiteServer copy, Map<Integer, RewindToLsn.Undone> large)
+      throws SQLException {
+    Session session = copy.session();
     session.execute("BEGIN");
     List<RewindToLsn.Undone> undone =
         new RewindToLsn(session, lsn)
             .run(copy.isBehindHead(), inputs.planned() && copy.isUnchangedSince(lsn), large);
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
     session.execute("COMMIT");
-    copy.endWatch();
   }
 
   private ConversionSteps stepsOf(

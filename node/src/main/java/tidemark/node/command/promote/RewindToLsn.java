@@ -1,6 +1,7 @@
 package tidemark.node.command.promote;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +43,9 @@ public final class RewindToLsn {
   private static final int TABLES_PER_QUERY = 32;
   private static final long BUFFER_BYTES = 1 << 20;
 
+  /** Outlasts the later catalogs, if those are taken back in several transactions. */
+  private static final String REKEYED = "tidemark_data.rekeyed";
+
   /** A row that was changed counts as removed and as restored. */
   public record Undone(String table, long removed, long restored) {
     public Undone plus(Undone other) {
@@ -72,7 +76,7 @@ public final class RewindToLsn {
   public List<Undone> run(boolean behindHead, boolean isLastCommit, Map<Integer, Undone> done)
       throws SQLException {
     CatalogVersions catalogVersions = new CatalogVersions(session);
-    List<CatalogVersions.Entry> later = catalogVersions.above(lsn);
+    Set<Integer> rekeyed = rekeyed();
     Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
     new LastWholeRows(session).update(lsn);
     // The storage of a table that is closed on this server may be damaged in any way, and is not
@@ -88,8 +92,7 @@ public final class RewindToLsn {
     whole = whole.stream().filter(table -> !done.containsKey(table.id())).toList();
     Set<Integer> tagged = TaggedRows.tablesAbove(session, lsn);
     for (Table table : whole) {
-      if (!tagged.contains(table.id())
-          && later.stream().allMatch(entry -> keepsKey(table, catalog, entry.catalog()))) {
+      if (!tagged.contains(table.id()) && !rekeyed.contains(table.id())) {
         tables.put(table.id(), table);
       } else {
         count(table, session.number(removal(table, lsn, "true")), 0);
@@ -106,6 +109,33 @@ public final class RewindToLsn {
     }
     session.call("UPDATE tidemark.consistent SET lsn = ?", lsn.bits());
     return List.copyOf(undone.values());
+  }
+
+  /**
+   * Takes back the latest schema changes, of about so many tables, so that {@link #run} needs fewer
+   * locks. The caller keeps readers out from here on. Returns false if none was left.
+   */
+  public boolean takeBackSomeChanges(boolean behindHead, int most) throws SQLException {
+    if (!session.hasRelation(REKEYED)) {
+      int[] ids = Ints.toArray(rekeyed());
+      session.execute("CREATE TABLE " + REKEYED + " (id int4 PRIMARY KEY)");
+      session.call("INSERT INTO " + REKEYED + " SELECT unnest(?::int4[])", (Object) ids);
+    }
+    return new CatalogVersions(session).revertSomeAbove(lsn, behindHead, most);
+  }
+
+  /** The tables whose key was redefined above the LSN. */
+  private Set<Integer> rekeyed() throws SQLException {
+    if (session.hasRelation(REKEYED)) {
+      return Set.copyOf(session.list("TABLE " + REKEYED, row -> row.getInt(1)));
+    }
+    CatalogVersions versions = new CatalogVersions(session);
+    Catalog then = versions.at(lsn).catalog();
+    List<CatalogVersions.Entry> later = versions.above(lsn);
+    return then.tables().stream()
+        .filter(table -> !later.stream().allMatch(entry -> keepsKey(table, then, entry.catalog())))
+        .map(Table::id)
+        .collect(Collectors.toSet());
   }
 
   private List<Table> changedAmong(List<Table> some) throws SQLException {

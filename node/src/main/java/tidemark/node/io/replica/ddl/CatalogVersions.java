@@ -239,13 +239,43 @@ public final class CatalogVersions {
    */
   public Catalog revertTo(Lsn lsn, boolean behindHead) throws SQLException {
     session.execute(EXCLUSIVELY);
+    Entry target = at(lsn);
+    revertTo(target, lsn, behindHead);
+    new FreedNames(session).releaseAll();
+    new PlaceholderViews(session).stopRefusingGrants();
+    new QuarantineTable(session).revertTo(lsn);
+    return target.catalog();
+  }
+
+  /**
+   * Reverts only the latest of them, of about so many tables. The views then show no state of the
+   * source's until {@link #revertTo}. Returns false if none was left.
+   */
+  public boolean revertSomeAbove(Lsn lsn, boolean behindHead, int tables) throws SQLException {
+    session.execute(EXCLUSIVELY);
+    long first =
+        session.number(
+            "SELECT coalesce(min(number) FILTER (WHERE total <= ?), max(number), 0) FROM (SELECT"
+                + " number, sum(cardinality(touched)) OVER (ORDER BY number DESC) AS total FROM"
+                + " tidemark_data.catalog WHERE number > ?) later",
+            tables,
+            at(lsn).number());
+    if (first == 0) {
+      return false;
+    }
+    revertTo(
+        store.first("WHERE number < ? ORDER BY number DESC", first).orElseThrow(), lsn, behindHead);
+    markShown();
+    return true;
+  }
+
+  private void revertTo(Entry target, Lsn lsn, boolean behindHead) throws SQLException {
     Entry latest = latest();
     new ViewDeferral(session, behindHead)
         .end(
             ReducedCatalog.of(
                 latest.source(), latest.catalog(), new QuarantineTable(session).inForce()),
             lsn);
-    Entry target = at(lsn);
     String above = "number > " + target.number();
     Catalog present = latest.catalog();
     CatalogDiff diff = new CatalogDiff(present, target.catalog(), touched(above));
@@ -266,10 +296,6 @@ public final class CatalogVersions {
       migration.show(diff);
       session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
     }
-    new FreedNames(session).releaseAll();
-    new PlaceholderViews(session).stopRefusingGrants();
-    new QuarantineTable(session).revertTo(lsn);
-    return target.catalog();
   }
 
   private Set<Integer> touched(String condition) throws SQLException {
