@@ -142,6 +142,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A server that was rebuilt from its peer refused every table at a cut-off](a-rebuilt-server-refused-its-peers-cutoffs.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A source that capture had refused still changed the replica's definitions, sequences, roles and settings](a-refused-source-still-changed-the-replica.md) |
+| Lost data | [A streamed transaction lost rows after DDL that was rolled back](a-streamed-transaction-lost-rows-after-rolled-back-ddl.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
 | Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
 | Lost data | [A superuser could still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
@@ -607,6 +608,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
 | Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
 | Stop | [A large row found no room in a heap that was mostly free](a-large-row-found-no-room-in-a-split-heap.md) |
+| Stop | [A large transaction that retried DDL stopped the walsender for good](retried-ddl-stopped-the-walsender.md) |
 | Stop | [A larger heap left a catalog in the history that no copy had](a-larger-heap-left-a-catalog-that-no-copy-had.md) |
 | Stop | [A late fence from the earlier queues kept a site closed](late-fence-from-earlier-queues-keeps-a-site-closed.md) |
 | Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |
@@ -774,6 +776,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [The missing library of an unused extension stopped capture](a-missing-library-of-an-unused-extension-stopped-capture.md) |
 | Stop | [The queues' client deadlocked while a bookie started](queue-client-deadlocked-while-a-bookie-started.md) |
 | Stop | [The remembered direction took the primary for a new site](remembered-direction-took-the-primary-for-a-new-site.md) |
+| Stop | [The right source was not followed if the queues had been made for a restored one](the-right-source-was-not-followed-after-a-lost-data-directory.md) |
 | Stop | [The rollback of a job with many savepoints stopped apply for good](rollback-of-many-savepoints-stopped-apply.md) |
 | Stop | [The rows of a large transaction refused ordinary roles](rows-of-a-large-transaction-refused-ordinary-roles.md) |
 | Stop | [The word "execute" in a comment kept a promoted table closed, after a clean dry run](a-word-in-a-comment-kept-a-promoted-table-closed.md) |

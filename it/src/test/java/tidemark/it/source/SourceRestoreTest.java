@@ -15,6 +15,8 @@ import static tidemark.it.source.Sources.restartAndAwait;
 import static tidemark.it.source.Sources.withoutDataDirectory;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -123,6 +125,38 @@ class SourceRestoreTest {
       overtake(source);
       withoutDataDirectory(replication, "HINT:");
       assertStoppedAt(replication, "that was not there when Tidemark first read it", "1");
+    }
+  }
+
+  /** The new queues begin at the restored slot, below what the right source has released. */
+  @SideBySide
+  @Test
+  void theRightSourceIsFollowedThoughTheQueuesWereMadeForARestoredOne() throws IOException {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, TABLE)).replication()) {
+      replication.catchUp();
+      keepImage(server);
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      String released = "SELECT confirmed_flush_lsn >= '" + replication.sourceLsn() + "'" + OURS;
+      eventually(() -> assertThat(replication.source().value(released)).startsWith("t"));
+      // Before 17, a slot's position is saved only when its restart_lsn moves.
+      replication.run().kill();
+      String advance = "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn)" + OURS;
+      eventually(() -> assertThat(refusal(replication.source(), advance)).isEmpty());
+      server.stop();
+      Disk disk = new Disk(server.dataFolder());
+      Path right = Files.move(disk.folder(), Path.of(disk.folder() + ".right"));
+      disk.restoreImage();
+      server.restart();
+      withoutDataDirectory(replication, "HINT:");
+      assertStoppedAt(replication, "has lost WAL that Tidemark had already read", "1", "2");
+
+      server.stop();
+      disk.erase();
+      Files.move(right, disk.folder());
+      server.restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (3)");
     }
   }
 

@@ -6,13 +6,17 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
+import tidemark.core.source.StreamDoubts;
 import tidemark.core.source.TransactionDigests;
 import tidemark.core.source.TransactionDigests.Digest;
 import tidemark.core.source.WalEvent;
@@ -34,11 +38,16 @@ import tidemark.node.io.source.objects.SourceObjects;
  * <p>WAL that was flushed before it was asked for cannot be spliced: a snapshot that lacks it lacks
  * the request too. That holds for the second decoding, and for a new walsender's backlog. So a
  * difference only has to end the stream.
+ *
+ * <p>This decoding does not stream. So it also checks the transactions that the walsender may have
+ * streamed wrongly ({@link StreamDoubts}), even where nothing else is compared.
  */
 final class SecondDecoding implements MessageStream {
   private static final RateLimitedLog WARNINGS =
       new RateLimitedLog(LoggerFactory.getLogger(SecondDecoding.class));
   private static final String DIGESTS = Sql.load(SecondDecoding.class, "second-decoding.sql");
+
+  private static final String DIFFERS = "a second decoding gives other rows than were streamed";
 
   /** The last slot is left to resyncs, and to the source's other users. */
   private static final String COPY_SLOT =
@@ -75,6 +84,14 @@ final class SecondDecoding implements MessageStream {
   private final String slot;
   private final TransactionDigests digests = new TransactionDigests(LARGEST_CHANGE_BYTES);
 
+  private final StreamDoubts doubts;
+  private final StreamingChoice streaming;
+
+  /** Of the stretch that was last decoded for a doubted commit, by the ends of their records. */
+  private final Map<Lsn, Digest> aroundDoubted = new HashMap<>();
+
+  private Lsn aroundDoubtedEnd = Lsn.ZERO;
+
   /** Of the commits that the source has decoded again, and the walsender has yet to send. */
   private final Queue<Digest> expected = new ArrayDeque<>();
 
@@ -91,13 +108,20 @@ final class SecondDecoding implements MessageStream {
   private long usedNanos;
   private long tookNanos;
 
-  /** The source had flushed its WAL up to {@code backlogEnd} before the walsender was started. */
+  /**
+   * @param backlogEnd how far the source had flushed its WAL before the walsender was started;
+   *     {@link Lsn#MAX} if only doubted transactions are to be compared
+   */
   SecondDecoding(
       Scope scope,
       MessageStream walsender,
       SilentRollbackDetector.Opener opener,
       String slot,
-      Lsn backlogEnd) {
+      Lsn backlogEnd,
+      StreamDoubts doubts,
+      StreamingChoice streaming) {
+    this.doubts = doubts;
+    this.streaming = streaming;
     this.scope = scope;
     this.walsender = walsender;
     this.opener = opener;
@@ -112,7 +136,8 @@ final class SecondDecoding implements MessageStream {
     if (message.length > 0 && message[0] == 'k') {
       return confirmKeepalive(message);
     }
-    Optional<Digest> commit = digests.add(message);
+    boolean isNeeded = doubts.follow(message) || !unchecked.equals(Lsn.MAX);
+    Optional<Digest> commit = isNeeded ? digests.add(message) : Optional.empty();
     if (commit.isPresent()) {
       confirm(commit.get());
     }
@@ -125,11 +150,45 @@ final class SecondDecoding implements MessageStream {
       decodeAgain(commit.end());
     }
     if (!commit.begin().covers(unchecked)) {
-      return;
+      if (doubts.isDoubtedCommit()) {
+        confirmDoubted(commit);
+      }
     } else if (commit.equals(expected.peek())) {
       expected.remove();
     } else if (commit.changes() != 0 || isExpectedUpTo(commit.end())) {
-      throw changed(commit.end()); // One without changes is sent only if it was streamed.
+      // One without changes is sent only if it was streamed.
+      if (doubts.isDoubtedCommit()) {
+        throw streaming.distrust(commit.end(), DIFFERS);
+      }
+      throw changed(commit.end());
+    }
+  }
+
+  /** Decodes what follows too, since that may have more such commits. */
+  private void confirmDoubted(Digest commit) throws Source.StartAgain, SQLException {
+    if (commit.begin().covers(aroundDoubtedEnd)) {
+      aroundDoubted.clear();
+      close();
+      try {
+        aroundDoubtedEnd =
+            decodeStretch(
+                connect(commit.begin()),
+                commit.begin(),
+                commit.end(),
+                digest -> aroundDoubted.put(digest.end(), digest));
+      } catch (SQLException e) {
+        if (Database.isUnavailable(e)) {
+          throw e;
+        }
+        throw streaming.distrust(
+            commit.end(), "the source cannot decode it a second time: " + Database.firstLine(e));
+      } finally {
+        close();
+      }
+    }
+    Digest again = aroundDoubted.remove(commit.end());
+    if (again == null ? commit.changes() != 0 : !again.equals(commit)) {
+      throw streaming.distrust(commit.end(), DIFFERS);
     }
   }
 
@@ -162,24 +221,8 @@ final class SecondDecoding implements MessageStream {
       pingOrClose();
     }
     try {
-      Session asked = session.isPresent() ? session.get() : connect();
-      Lsn flushed = asked.lsn("SELECT pg_current_wal_flush_lsn()::text");
-      if (!flushed.covers(sent)) {
-        throw changed(sent);
-      }
-      Lsn end = flushed.min(new Lsn(decoded.bits() + LONGEST_STRETCH_BYTES));
-      asked
-          .list(
-              DIGESTS,
-              row ->
-                  Digest.of(
-                      ByteBuffer.wrap(HexFormat.of().parseHex(row.getString(1))), row.getLong(2)),
-              LARGEST_CHANGE_BYTES,
-              copyName(asked),
-              end.toString(),
-              String.join(",", SourceObjects.publications(slot)))
-          .forEach(expected::add);
-      decoded = end.max(asked.lsn(POSITION, copyName(asked)));
+      Session asked = session.isPresent() ? session.get() : connect(decoded);
+      decoded = decodeStretch(asked, decoded, sent, expected::add);
     } catch (SQLException e) {
       if (Database.isUnavailable(e)) {
         throw e;
@@ -197,13 +240,35 @@ final class SecondDecoding implements MessageStream {
     tookNanos = decodedNanos - began;
   }
 
+  /** Returns where the stretch ends. */
+  private Lsn decodeStretch(Session asked, Lsn from, Lsn sent, Consumer<Digest> taker)
+      throws SQLException {
+    Lsn flushed = asked.lsn("SELECT pg_current_wal_flush_lsn()::text");
+    if (!flushed.covers(sent)) {
+      throw changed(sent);
+    }
+    Lsn end = flushed.min(new Lsn(from.bits() + LONGEST_STRETCH_BYTES));
+    asked
+        .list(
+            DIGESTS,
+            row ->
+                Digest.of(
+                    ByteBuffer.wrap(HexFormat.of().parseHex(row.getString(1))), row.getLong(2)),
+            LARGEST_CHANGE_BYTES,
+            copyName(asked),
+            end.toString(),
+            String.join(",", SourceObjects.publications(slot)))
+        .forEach(taker);
+    return end.max(asked.lsn(POSITION, copyName(asked)));
+  }
+
   /** A new stream for each commit would be safe too, but no resync outlasts its stream. */
   private void leaveUnchecked(Lsn sent) {
     decoded = decoded.max(sent);
     unchecked = decoded;
   }
 
-  private Session connect() throws SQLException {
+  private Session connect(Lsn from) throws SQLException {
     connection = scope.own(new Scope());
     Session opened = opener.open(connection);
     opened.execute(SqlDecoder.SETTINGS + ";" + IDLE_TIMEOUT);
@@ -212,7 +277,7 @@ final class SecondDecoding implements MessageStream {
     if (!opened.queryBoolean(COPY_SLOT, slot, copyName(opened))) {
       throw new SQLException("it has fewer than two free replication slots", "53400");
     }
-    opened.call(SqlDecoder.ADVANCE, decoded.toString(), copyName(opened), decoded.toString());
+    opened.call(SqlDecoder.ADVANCE, from.toString(), copyName(opened), from.toString());
     session = Optional.of(opened);
     return opened;
   }

@@ -43,7 +43,10 @@ final class Walsender implements MessageStream {
   private final CopyDual copy;
   private final MessageSignature signature;
   private final BoundedMessageReader messages;
-  private Lsn released = Lsn.ZERO;
+  private final StreamingChoice streaming;
+  private final Optional<Lsn> unstreamedUpTo;
+  private volatile Lsn released = Lsn.ZERO;
+  private boolean isInTransaction;
 
   /** Whether the reader waits for a message, and whether one has come since the last heartbeat. */
   private volatile boolean waiting;
@@ -55,8 +58,15 @@ final class Walsender implements MessageStream {
   private final AtomicLong asked = new AtomicLong();
 
   private Walsender(
-      SourceNetworkPath path, MessageSignature signature, Session session, CopyDual copy)
+      SourceNetworkPath path,
+      MessageSignature signature,
+      Session session,
+      CopyDual copy,
+      StreamingChoice streaming,
+      Optional<Lsn> unstreamedUpTo)
       throws SQLException {
+    this.streaming = streaming;
+    this.unstreamedUpTo = unstreamedUpTo;
     this.session = session;
     this.signature = signature;
     this.path = path;
@@ -89,9 +99,12 @@ final class Walsender implements MessageStream {
       SourceNetworkPath path,
       Session session,
       String slot,
-      Lsn from)
+      Lsn from,
+      StreamingChoice streaming)
       throws SQLException {
     int pid = session.backendPid();
+    Optional<Lsn> unstreamedUpTo =
+        streaming.unstreamedUpTo(from, session.lsn("SELECT pg_current_wal_flush_lsn()::text"));
     Walsender walsender =
         new Walsender(
             path,
@@ -100,10 +113,15 @@ final class Walsender implements MessageStream {
             session
                 .copy()
                 .copyDual(
-                    ("START_REPLICATION SLOT %1$s LOGICAL %2$s (proto_version '2', streaming 'on',"
+                    ("START_REPLICATION SLOT %1$s LOGICAL %2$s (proto_version '2', streaming '%4$s',"
                             + " messages 'true', publication_names '%3$s')")
                         .formatted(
-                            slot, from, String.join(",", SourceObjects.publications(slot)))));
+                            slot,
+                            from,
+                            String.join(",", SourceObjects.publications(slot)),
+                            unstreamedUpTo.isEmpty() ? "on" : "off")),
+            streaming,
+            unstreamedUpTo);
     session.withNetworkTimeout(Duration.ZERO);
     scope.spawn(
         "walsender heartbeat",
@@ -166,7 +184,11 @@ final class Walsender implements MessageStream {
   }
 
   @Override
-  public byte[] next() throws SQLException {
+  public byte[] next() throws Source.StartAgain, SQLException {
+    // Only once the slot has passed it, since a new stream may begin by rereading from there.
+    if (!isInTransaction && unstreamedUpTo.filter(released::covers).isPresent()) {
+      throw new Source.StartAgain("the source can stream open transactions again");
+    }
     if (path.needsNewWindow()) {
       throw new SQLException(
           "the network to the source has become slower, so capture reconnects with a larger TCP window",
@@ -177,6 +199,8 @@ final class Walsender implements MessageStream {
       throw whyItEnded();
     }
     byte[] message = next.get();
+    int tag = PgOutput.tagOf(message);
+    isInTransaction = tag == 'B' || (isInTransaction && tag != 'C');
     if (PgOutput.wantsReply(message)) {
       asked.set(ByteBuffer.wrap(message).getLong(1));
     }
@@ -202,7 +226,11 @@ final class Walsender implements MessageStream {
       copy.readFromCopy();
       return new SQLException("the source ended the stream", "08006");
     } catch (SQLException e) {
-      SlotProblems.checkDecodable(e);
+      if (unstreamedUpTo.isEmpty()) {
+        streaming.failed(e);
+      } else {
+        SlotProblems.checkDecodable(e);
+      }
       return e;
     }
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.log.Lsn;
@@ -58,7 +59,6 @@ final class OldQueuesCheck {
         // Capture may go on filling the queues while the replica is unreachable.
       }
     }
-    scope.spawn("checking the queues' age", () -> checkSlot(scope, attempt.captureLoop()));
     for (Copy copy : config.copies()) {
       scope.spawn(
           "checking the cursors of " + copy.name(), () -> watchCursors(scope, attempt, copy.uri()));
@@ -130,15 +130,19 @@ final class OldQueuesCheck {
     }
   }
 
-  private void checkSlot(Scope parent, CaptureLoop captureLoop) throws Exception {
+  /** Goes on until the source is followed: an earlier answer may be that of a refused server. */
+  void checkSlot(Scope parent, CaptureLoop captureLoop, BooleanSupplier isFollowing)
+      throws Exception {
     while (true) {
       Thread.sleep(POLL_MILLIS);
+      if (isFollowing.getAsBoolean()) {
+        return;
+      }
       try (Scope scope = parent.own(new Scope())) {
         Lsn released = source.released(scope, setup.slot());
-        if (captureLoop.read().covers(released) || !hasMovedSlot(scope, released)) {
-          return;
+        if (!captureLoop.read().covers(released) && hasMovedSlot(scope, released)) {
+          break;
         }
-        break;
       } catch (IOException | SQLException | ProblemException e) {
         // Those who need these databases report that.
       }
