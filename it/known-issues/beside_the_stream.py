@@ -43,22 +43,3 @@ def lowest_interval_closes_its_table(rig):
     rig.follow("CREATE TABLE limits (id int PRIMARY KEY, slack interval)")
     rig.source.sql(f"INSERT INTO limits VALUES (1, '{-2**63} us')")
     assert rig.caught_up(45), "the site stands still"
-
-
-@expected_to_fail("excluded-columns-filled-the-heap", fails_with="the heap is full", race=True)
-@case()
-def many_excluded_columns_fill_the_heap(rig):
-    """A promotion needs the definitions of excluded tables too, so they are in the heap."""
-    def is_full():
-        return "OutOfMemoryError" in rig.log()
-    columns = ", ".join(f"c{i} int" for i in range(100))
-    rig.source.sql("CREATE SCHEMA archive; CREATE TABLE items (id int PRIMARY KEY)")
-    for first in range(0, 3000, 100):
-        rig.source.sql(";".join(f"CREATE TABLE archive.t{i} ({columns})" for i in range(first, first + 100)))
-    rig.source.sql("ANALYZE")
-    rig.config.write_text('exclude = ["archive.*"]\n' + rig.config.read_text())
-    rig.start()
-    eventually(lambda: is_full() or "open for reading" in rig.log(), 150, 1)
-    rig.source.sql("CREATE VIEW counted AS SELECT count(*) FROM items")
-    eventually(lambda: is_full() or attempt(rig.replica, "SELECT bool_or(body ~ 'counted') FROM tidemark.definitions") == [(True,)], 90, 1)
-    assert not is_full(), "the heap is full"

@@ -21,7 +21,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
-| Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
 | Stop | [A column with `COLLATE "default"` conflicts with another collation on a head](default-collation-conflicts-on-a-head.md) |
 | Stop | [A copy that capture missed on its return needs an operator, if it must be rebuilt before it has caught up](a-copy-that-capture-missed-on-its-return-needs-an-operator.md) |
@@ -573,6 +572,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`resync --all` beside a stopped `run` copied a table that the file excludes](resync-of-all-copied-an-excluded-table.md) |
 | Security | [`sslmode=verify-full` accepted a revoked certificate](verify-full-accepted-a-revoked-certificate.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
+| Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [A `GRANT` on the replica failed while a definition was tried again](a-grant-on-the-replica-failed-beside-a-retry.md) |
 | Stop | [A `REVOKE` from one role stopped other roles' views from before a schema change](a-revoke-stops-other-roles-views-on-a-former-view.md) |

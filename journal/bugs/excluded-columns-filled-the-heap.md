@@ -1,20 +1,18 @@
 # 300,000 columns of excluded tables crashed the node at every start
 
-Open. Stop.
+Fixed. Stop.
 
 **Found by.** An independent test of capture and the decoders.
 
-**How it showed.** Beside 3,000 excluded tables of 100 columns, each start ended with `OutOfMemoryError`.
+**How it showed.** Beside 3,000 excluded tables of 100 columns, each start ended with `OutOfMemoryError`. After a first fix that was rare with one server, and still happened with three shards.
 
-**Cause.** Capture and the gate each held the source's definitions as a tree of JSON nodes. Their bound counts the text, and a column takes about five times that as nodes.
+**Cause.** A reading of the source's definitions has every table's columns, and may take a twelfth of the heap. It was there many times over:
+as a tree of JSON nodes, five times as large; twice in each server's follower; and several times for each copy while it was stored, as a literal in a statement.
 
-**What was tried.** The columns stay text (`DefinitionTree`), since only a promotion looks into them. The bound itself still counts text, and is not shared with the physical decoder's catalogs.
+**Fix.** The columns stay text (`DefinitionTree`). A follower gets its reading without them, and the driver streams a reading to each copy without copying it (`StreamedText`). So the need no longer grows with the number of servers.
 
-**Cost.** None.
+**Wrong guess.** An earlier trial of an ordinary parameter seemed to gain nothing. It had one server, and went by the heap after a young collection, which counts large garbage too.
 
-That made it rarer. In one of two full runs, the heap still filled at the first reading after DDL.
-Sending the reading to the copies as a parameter, and not as a literal, was tried and not kept. In one run of each with a heap of 400 MB, the most after a collection was 398 MB with it and 333 MB without.
+**Cost.** A copy parses a reading once for each follower. Capture still has a reading about six times for a moment while it prints one, beside the physical decoder's catalogs: with three shards, the most after a marking was 406 of 512 MB, garbage included.
 
-**How to avoid it.** Give Tidemark a larger heap.
-
-**Test.** `many_excluded_columns_fill_the_heap` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `LargeReadingTest`. The finder's case with three shards filled the heap in its one run before, and in neither of two runs after.

@@ -221,7 +221,11 @@ public final class CopyLoader {
 
   /** Stores the source's definitions, so that a new copy can be promoted at once. */
   public void define(DefinitionReading reading) throws SQLException {
-    execute(StoredDefinitions.insertion(reading));
+    fenced(
+        session -> {
+          new StoredDefinitions(session).insert(reading);
+          return reading;
+        });
   }
 
   /** On a single server: creates a refusing view for each table whose name is still free. */

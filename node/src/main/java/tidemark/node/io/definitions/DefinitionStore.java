@@ -15,7 +15,10 @@ public interface DefinitionStore {
   /** Runs the query on a copy that has reached the LSN. */
   <T> T ask(Lsn lsn, Query<T> query) throws SQLException;
 
-  /** The last reading at or below the LSN. After a sync there is only one, a little above it. */
+  /**
+   * The last reading at or below the LSN, without its list of relations, which only a promotion
+   * needs. After a sync there is only one, a little above it.
+   */
   Optional<DefinitionReading> readingFor(Lsn lsn) throws SQLException;
 
   /** Zero if there is none. */

@@ -8,7 +8,7 @@ import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.postgres.StreamedText;
 
 /**
  * The readings of the source's definitions, and the reports of their changes, that one copy keeps.
@@ -46,22 +46,31 @@ public final class StoredDefinitions implements DefinitionStore {
   private static final String READING_FOR =
       "SELECT coalesce(max(lsn) FILTER (WHERE lsn <= ?), min(lsn), 0) FROM tidemark.definitions";
 
+  /** The tables' columns can be most of a reading, and each server's follower keeps one. */
+  private static final String WITHOUT_RELATIONS =
+      "(SELECT coalesce(json_object_agg(key, value), '{}') FROM json_each(body::json) WHERE key <> 'relations')";
+
   private final Session copy;
 
   public StoredDefinitions(Session copy) {
     this.copy = copy;
   }
 
-  /** The statement that adds a reading to a copy that is being built. */
-  public static String insertion(DefinitionReading reading) {
-    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %s) ON CONFLICT DO NOTHING; %s"
-        .formatted(
-            reading.lsn().bits(),
-            reading.unchangedUntil().bits(),
-            reading.seenMicros(),
-            Sql.literal(reading.body()),
-            Sql.literal(Json.write(reading.snapshot())),
-            new RoleSet(0, 0, reading.roles()).storing());
+  /** Adds a reading, with its roles, to a copy that is being built. */
+  public void insert(DefinitionReading reading) throws SQLException {
+    copy.execute(new RoleSet(0, 0, reading.roles()).storing());
+    insert(reading, "");
+  }
+
+  private void insert(DefinitionReading reading, String afterwards) throws SQLException {
+    copy.call(
+        "INSERT INTO tidemark.definitions VALUES (?, ?, ?, convert_from(?, 'UTF8'), ?) ON CONFLICT DO NOTHING;"
+            + afterwards,
+        reading.lsn().bits(),
+        reading.unchangedUntil().bits(),
+        reading.seenMicros(),
+        new StreamedText(reading.body()),
+        Json.write(reading.snapshot()));
   }
 
   /** The source's roles as this copy has them, with what they have lost. */
@@ -90,7 +99,7 @@ public final class StoredDefinitions implements DefinitionStore {
           lsn);
     } else if (copy.queryBoolean("SELECT queues = ? FROM tidemark_data.setup", queues)) {
       // Its roles are older than those that have been stored.
-      copy.execute(insertion(reading.withRoles(SourceRoles.UNKNOWN)) + "; " + PRUNE);
+      insert(reading, PRUNE);
     }
     copy.execute(PRUNE_REPORTS);
   }
@@ -148,7 +157,7 @@ public final class StoredDefinitions implements DefinitionStore {
 
   @Override
   public Optional<DefinitionReading> readingFor(Lsn lsn) throws SQLException {
-    return readings(READING_FOR, lsn.bits()).stream().findFirst();
+    return readings(WITHOUT_RELATIONS, READING_FOR, lsn.bits()).stream().findFirst();
   }
 
   @Override
@@ -159,15 +168,17 @@ public final class StoredDefinitions implements DefinitionStore {
   /** The last reading at or below the LSN and the first above it, if there are any, in order. */
   private List<DefinitionReading> around(Lsn lsn) throws SQLException {
     return readings(
+        "body",
         "SELECT max(lsn) FROM tidemark.definitions WHERE lsn <= ? UNION SELECT min(lsn) FROM tidemark.definitions WHERE lsn > ?",
         lsn.bits(),
         lsn.bits());
   }
 
-  private List<DefinitionReading> readings(String lsns, Object... parameters) throws SQLException {
+  private List<DefinitionReading> readings(String body, String lsns, Object... parameters)
+      throws SQLException {
     return copy.list(
-        "SELECT lsn, unchanged_until, seen_micros, body, snapshot FROM tidemark.definitions WHERE lsn IN (%s) ORDER BY lsn"
-            .formatted(lsns),
+        "SELECT lsn, unchanged_until, seen_micros, %s, snapshot FROM tidemark.definitions WHERE lsn IN (%s) ORDER BY lsn"
+            .formatted(body, lsns),
         row ->
             new DefinitionReading(
                 new Lsn(row.getLong(1)),
