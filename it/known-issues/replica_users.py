@@ -29,20 +29,6 @@ def users_table_holds_up_a_plain_roles_site(rig):
     assert rig.caught_up(10), "one name holds up every table"
 
 
-@expected_to_fail("a-sources-user-can-take-a-name-on-the-replica", fails_with="now has the rows of a user of the source")
-@case()
-def sources_user_takes_a_name_on_the_replica(rig):
-    """A function of the replica's administrator finds its own table by name."""
-    rig.follow("CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory")
-    rig.replica.sql("""CREATE TABLE admins AS SELECT 'alice' AS name;
-                       CREATE FUNCTION admins() RETURNS SETOF text LANGUAGE sql AS 'SELECT name FROM public.admins'""")
-    rig.source.sql("SET ROLE mallory; CREATE TABLE admins (name text); INSERT INTO admins VALUES ('mallory')")
-    rig.same("TABLE admins", 60)
-    answer = attempt(rig.replica, "SELECT admins()")
-    assert answer != [("mallory",)], "the administrator's list now has the rows of a user of the source"
-    assert answer == [("alice",)], answer
-
-
 @expected_to_fail("update-from-the-widest-table-fails-on-a-head", fails_with="the update gives 42703")
 @case(shards=2)
 def update_from_the_widest_table_fails(rig):

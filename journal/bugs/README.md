@@ -19,7 +19,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
-| Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
 | Stop | [A column with `COLLATE "default"` conflicts with another collation on a head](default-collation-conflicts-on-a-head.md) |
@@ -517,6 +516,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A table's owner became a superuser of the source](a-tables-owner-became-superuser-of-the-source.md) |
 | Security | [A table's owner hid a schema change from the trigger](an-owner-hid-a-schema-change-from-the-trigger.md) |
 | Security | [A user of the replica could pose as one of Tidemark's sessions](a-replicas-user-could-pose-as-tidemarks-session.md) |
+| Security | [A user of the source can take the name of a table that exists only on the replica](a-sources-user-can-take-a-name-on-the-replica.md) |
 | Security | [A user's default privileges opened a superuser's view in a promotion](default-privileges-opened-another-roles-view.md) |
 | Security | [A user's temporary type ran with another role's rights](temporary-type-ran-with-another-roles-rights.md) |
 | Security | [A user's view was given a table's rows, and kept its grants](a-users-view-was-given-a-tables-rows.md) |

@@ -6,6 +6,7 @@ Open. Status.
 
 **How it showed.** An emptied single server has placeholders until its rebuild has made the views. A role with the source's `SELECT` got "permission denied" from them, which no client retries.
 By reading, so it is outside schema `public` on an emptied head that no gate looks after. It is also so for a moment when a head makes a new table ahead of its commit, as a spare does, or the active one in a large migration.
+A table that is dropped and made again as a sync or rebuild begins gives it until the site opens: the early grants come from a later reading, which has another OID for that name.
 
 **Cause.** PostgreSQL checks privileges before the guard runs. Placeholders are made from the catalog, which has no grants.
 

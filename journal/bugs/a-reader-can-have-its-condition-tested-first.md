@@ -17,6 +17,19 @@ key scanned all 200,000 rows, in 21 ms instead of 0.05 ms. `security_barrier` ma
 Refusing absurd cost settings would not close it. The same happened with default settings, by four nested subqueries over a temporary function with `ROWS 1e38`.
 The cheap comparison stays, also in its slow form without a superuser: it does stop a reader's plain function, of any cost.
 
+The views were then made barriers, on trial. That ends the case. But only leakproof conditions on constants then reach an index. On 500,000 rows (PostgreSQL 15, a busy machine, the best of five runs):
+
+| Milliseconds | Today | With the barrier |
+|---|--:|--:|
+| A row by its `int` key | 3 | 2 |
+| That row, joined to one more by its key | 3 | 90 |
+| A row by a unique `numeric` | 2 | 166 |
+| A row by an index on `lower()` | 2 | 240 |
+| The first ten rows by the key | 2 | 110 |
+
+Each of those four reads the whole table, and so grows with it. The replica would have the source's indexes, and most queries could not use them, which `ReaderTest` and `LongTransactionTest` forbid. So the barrier was not kept.
+A policy on the storage that the planner folds to true would cost nothing while it is off. But nothing that the planner calls can tell whether the statement has such a subquery, except by its text.
+
 **How to avoid it.** Revoke `TEMP` on the replica's database from `PUBLIC`, and give readers `CREATE` on no schema. A reader can then still learn of a hidden
 row by an error, such as that of a cast.
 

@@ -1,6 +1,6 @@
 # A user of the source can take the name of a table that exists only on the replica
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** Developers or testers of this round's fixes; which of them was not recorded.
 
@@ -11,11 +11,14 @@ the source lacks, also to an extension's table, and to a type or an index.
 **Cause.** [The source's table gets its name](users-object-answers-for-a-new-table.md), whoever owns either. The renamed table keeps its rows, and the replica's
 server logs a warning.
 
-**What was tried.** Leaving the name to the replica's table is what Tidemark did before, and gave the readers of the source's table wrong rows. Waiting would let
+**What was tried.** Leaving the name to the replica's table is what Tidemark did before, and gave the readers of the source's table wrong rows. Waiting, or closing the table, would let
 the same role stop the site. One name cannot serve both.
-A refusing placeholder where the replica's object has the more trusted owner was not built: a closed table holds a site that waits, and the manual promises the rename.
 
-**How to avoid it.** Keep such tables in a schema that also exists on the source, and in which no ordinary role may create there. Views and functions in the
-SQL standard's form follow the renamed table.
+**Fix.** It serves neither. If the renamed relation belongs to a role with Tidemark's rights, `tidemark.displaced` notes it. Until it is renamed or dropped, a table under its old name raises 55000, and no view is carried there.
+The table is replicated meanwhile, and the site goes on. A table that a superuser of the source owns answers at once, as before.
 
-**Test.** `sources_user_takes_a_name_on_the_replica` in [it/known-issues](../../it/known-issues), expected to fail.
+**Not covered.** An ordinary role's relation gives way as before. So does a name that a search path finds in an earlier schema first, as on any server. After a promotion the source's table answers.
+
+**Cost.** An administrator's stand-in for a table that is replicated later has to be dropped before that table answers. Each query of a single server looks at one more empty table.
+
+**Test.** `UsersObjectsTest.anOrdinaryRolesTableDoesNotAnswerForAnAdministrators`.

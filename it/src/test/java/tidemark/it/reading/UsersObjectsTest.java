@@ -9,11 +9,14 @@ import static tidemark.it.fixture.Replication.refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.OwnRoles;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres.Version;
 
 /** What users make on the replica is kept, and changes nothing that a table's readers get. */
 class UsersObjectsTest {
@@ -48,6 +51,29 @@ class UsersObjectsTest {
 
       assertThat(replica.rows("TABLE reports UNION ALL TABLE later")).containsExactly("1", "1");
       assertThat(replica.rows("TABLE displaced_" + own + "_reports")).containsExactly("2");
+    }
+  }
+
+  /** Code that names the administrator's table would read what an ordinary role has written. */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anOrdinaryRolesTableDoesNotAnswerForAnAdministrators(int heads) {
+    try (OwnRoles bank = OwnRoles.start(Version.OLDEST, Version.NEWEST, heads)) {
+      String table = "CREATE TABLE admins AS SELECT 'app' AS name";
+      bank.replica().execute("CREATE TABLE admins AS SELECT 'alice' AS name");
+      String own = bank.replica().value("SELECT 'admins'::regclass::oid");
+
+      bank.migrate(table);
+      assertThat(bank.as("postgres", "TABLE admins")).isEqualTo("55000");
+      bank.migrate("ALTER TABLE admins RENAME TO users; CREATE VIEW admins AS TABLE users");
+      assertThat(bank.as("app", "TABLE users")).isEqualTo("app");
+      assertThat(bank.as("postgres", "TABLE admins")).isEqualTo("42P01");
+      bank.migrate("DROP VIEW admins; " + table);
+      assertThat(bank.as("app", "TABLE admins")).isEqualTo("55000");
+
+      bank.replica().execute("ALTER TABLE displaced_%s_admins RENAME TO operators".formatted(own));
+      assertThat(bank.as("app", "TABLE admins")).isEqualTo("app");
     }
   }
 

@@ -51,7 +51,7 @@ class DefaultPrivilegesTest {
           "USAGE on tidemark(_portions)? to PUBLIC",
           "SELECT on tidemark.(consistent|serving|progress|tags|quarantined|fenced|lease|lease_end) to PUBLIC",
           "SELECT on tidemark.(source_roles|extra_memberships|not_carried|replaced_views|filter_versions|carried_views|cutoffs|pins|lsn_offset|unfollowed) to PUBLIC",
-          "SELECT on tidemark.(namesakes|doubtful_role) to PUBLIC",
+          "SELECT on tidemark.(namesakes|doubtful_role|displaced|contested_names) to PUBLIC",
           "SELECT on tidemark_data.(plan_for_each_role|cursor_start) to PUBLIC",
           "SELECT on tidemark_portions.\\w+ to PUBLIC",
           "SELECT on tidemark.(promotion|promotion_step|ddl_depth) to pg_database_owner",

@@ -16,7 +16,7 @@ BEGIN
       SELECT FROM tidemark.serving
       WHERE since = pg_postmaster_start_time() AND made_in = tidemark.incarnation_planning()
         AND version = tidemark.database_version_planning())
-    AND NOT EXISTS (TABLE tidemark.unfollowed)
+    AND NOT EXISTS (TABLE tidemark.unfollowed) AND NOT EXISTS (TABLE tidemark.displaced)
     AND NOT EXISTS (SELECT FROM tidemark.replaced_views WHERE now() <= noticed) AND NOT EXISTS (SELECT FROM tidemark.quarantined)
     AND NOT EXISTS (SELECT FROM tidemark.doubtful_role)
   ORDER BY writer DESC LIMIT 1;

@@ -77,6 +77,7 @@ BEGIN
   END IF;
   PERFORM tidemark_data.require_nothing_lacking(f.wanted), tidemark_data.hold_schemas(parts[1:1]),
     tidemark_data.require_harmless_literals(f.wanted);
+  PERFORM tidemark.refuse_contested(c.schema, c.name, c.aside) FROM tidemark.contested_names c WHERE f.kind = 'VIEW' AND ARRAY[schema, name] = parts;
   PERFORM tidemark_data.rename_columns(f) WHERE f.kind = 'VIEW';
   IF id = holder AND f.kind = 'ROUTINE' AND NOT f.rebinds AND left(f.made, 32) = tidemark_data.digest_of(f) THEN
     PERFORM tidemark_data.set_owner(f.kind, id, owner) FROM pg_proc

@@ -69,6 +69,7 @@ BEGIN
   PERFORM tidemark_data.find_catalog_readers()
   WHERE EXISTS (SELECT FROM tidemark_data.followed WHERE due_at = 0 AND kind || '' IN ('VIEW', 'ROUTINE')
     AND (wanted -> 'traits' ? 'CATALOGS' OR EXISTS (SELECT FROM tidemark_data.catalog_reader)));
+  PERFORM tidemark_data.settle_contested_names();
   PERFORM tidemark_data.begin_following();
   LOOP
     made_names := NULL;

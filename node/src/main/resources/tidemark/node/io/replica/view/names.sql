@@ -1,5 +1,29 @@
 -- How Tidemark gets and keeps the names of its views, in schemas where the replica's users create things too.
 
+-- The administrators' relations that have lost their name, and are now "aside". Code that names one would read what an
+-- ordinary role of the source has written. So that name answers nothing until the relation is renamed or dropped.
+CREATE TABLE tidemark.displaced (schema name NOT NULL, name name NOT NULL, aside name NOT NULL);
+
+CREATE VIEW tidemark.contested_names AS
+SELECT d.* FROM tidemark.displaced d JOIN pg_namespace n ON nspname = schema JOIN pg_class ON (relnamespace, relname) = (n.oid, aside);
+
+CREATE FUNCTION tidemark.refuse_contested(schema name, name name, aside name) RETURNS void LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE 'the name %.% belonged to an administrator''s relation on the replica', quote_ident(schema), quote_ident(name)
+    USING ERRCODE = '55000',
+      HINT = format('That is now %I.%I. Change what uses it by its old name, and then rename or drop it.', schema, aside);
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark.refuse_contested TO PUBLIC;
+
+-- A superuser of the source is trusted with any name.
+CREATE FUNCTION tidemark_data.settle_contested_names() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM tidemark.displaced d
+  WHERE (schema, aside) NOT IN (SELECT schema, aside FROM tidemark.contested_names) OR EXISTS (
+    SELECT FROM tidemark_data.followed JOIN tidemark.source_roles r ON r.name = wanted ->> 'owner'
+    WHERE kind = 'TABLE' AND wanted ->> 'name' = format('%I.%I', d.schema, d.name) AND superuser);
+END $$;
+
 -- A user's relation of that name would answer for the table, so it is renamed. If our role may not do that, the error
 -- is not one that closes the table: the server stays below this change until the name is free.
 -- The same goes for an index or a type, which would keep our view out until its owner put a table there. "types" is
@@ -37,6 +61,9 @@ BEGIN
     RAISE 'the name % is taken on the replica; rename or drop what has it', name
       USING ERRCODE = '57000', DETAIL = SQLERRM;
   END;
+  INSERT INTO tidemark.displaced SELECT parts[1], parts[2], aside FROM pg_class c
+  WHERE oid = holder.oid AND holder.kind = 'TABLE' AND relkind IN ('r', 'p', 'f', 'v', 'm') AND pg_has_role(relowner, current_user, 'USAGE')
+    AND NOT EXISTS (SELECT FROM tidemark_data.followed WHERE relation = c.oid UNION ALL SELECT FROM tidemark_data.stubs WHERE relation = c.oid);
   RAISE WARNING 'Tidemark is renaming % to %, since a table of the source has that name', name, aside;
   PERFORM tidemark_data.displace(name, types); -- A type can share its name with an index or a sequence.
 END $$;

@@ -18,6 +18,9 @@ GRANT EXECUTE ON FUNCTION tidemark.incarnation, tidemark.holds_here TO PUBLIC;
 CREATE FUNCTION tidemark.readable(name text, since int8) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF tidemark.lsn() OPERATOR(pg_catalog.>=) since THEN
+    IF EXISTS (TABLE tidemark.displaced) THEN
+      PERFORM tidemark.refuse_contested(c.schema, c.name, c.aside) FROM tidemark.contested_names c WHERE concat(c.schema, '.', c.name) = readable.name;
+    END IF;
     RETURN true;
   ELSIF since OPERATOR(pg_catalog.=) 9223372036854775807 THEN
     RAISE 'table % is closed until it has been resynced', name
