@@ -113,15 +113,22 @@ public record ContentsCopy(Session source, Session replica, Lsn stop) {
 
   private void copy(String query, String into) throws IOException, SQLException {
     CopyIn rows = replica.copy().copyIn("COPY %s FROM STDIN".formatted(into));
-    source.copyOut(
-        "COPY (%s) TO STDOUT".formatted(query),
-        row -> {
-          try {
-            rows.writeToCopy(row, 0, row.length);
-          } catch (SQLException e) {
-            throw new IOException("cannot write to the replica: " + e.getMessage(), e);
-          }
-        });
+    try {
+      source.copyOut(
+          "COPY (%s) TO STDOUT".formatted(query),
+          row -> {
+            try {
+              rows.writeToCopy(row, 0, row.length);
+            } catch (SQLException e) {
+              throw new IOException("cannot write to the replica: " + e.getMessage(), e);
+            }
+          });
+    } catch (IOException e) {
+      if (e.getCause() instanceof SQLException cause) {
+        throw new SQLException(e.getMessage(), cause.getSQLState(), cause);
+      }
+      throw e;
+    }
     rows.endCopy();
   }
 }
