@@ -36,11 +36,11 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A site that is filled again after a promotion stays closed while one of its servers is down](a-retired-server-that-is-down-keeps-its-site-closed.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
+| Stop | [A value that PostgreSQL cannot read in, such as the lowest `interval`, closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
 | Stop | [After the first switchover with an offset, waiting for an earlier LSN times out](waiting-for-an-lsn-from-before-an-offset-times-out.md) |
 | Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
-| Stop | [The lowest `interval` closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
 | Stop | [With `plain-role`, a dump with `--create` restores nothing](a-plain-roles-dump-with-its-database-restores-nothing.md) |
@@ -953,6 +953,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A spare head kept an old name that a reader had locked](spare-head-kept-a-name-that-a-reader-had-locked.md) |
 | Status | [A table that was dropped and made again gave its readers 42501](a-table-that-was-made-again-denied-its-readers.md) |
 | Status | [A table's name made capture ignore every change of `exclude`](a-tables-name-froze-the-selection.md) |
+| Status | [A value that no replica can take named a remedy on the replica](a-rejected-value-named-a-remedy-on-the-replica.md) |
 | Status | [After a lost source, a new partition had each unique index twice](promotion-gave-a-new-partition-each-unique-index-twice.md) |
 | Status | [After a lost source, the report called a dropped table "not replicated"](promotion-called-a-dropped-table-not-replicated.md) |
 | Status | [After a lost source, the report listed a dropped partitioned table as left out](promotion-listed-a-dropped-parent-as-left-out.md) |

@@ -4,7 +4,7 @@ Open. Stop.
 
 **Found by.** A reading of what the documents admitted.
 
-**How it showed.** A new table of 1,017 `bigint` columns got a row. The replica rejected it at each resync, and the site waited for that table without end. The status gives the error.
+**How it showed.** A new table of 1,017 `bigint` columns got a row. The replica rejected it at each resync, and the site waited for that table without end. The status gives the error, and [the remedy](a-rejected-value-named-a-remedy-on-the-replica.md).
 
 **Cause.** A row is 16 bytes longer on the replica, and columns of a fixed length cannot be moved out of it. The table was whole while it was empty, so a site waits for it like any other.
 

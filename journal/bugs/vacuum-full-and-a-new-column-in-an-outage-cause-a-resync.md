@@ -8,7 +8,9 @@ Open. Stall.
 
 **Cause.** `UnchangedRows.inStorage` accepts a new file only if it was once seen with the old columns, and only a running capture sees it so.
 
-**What was tried.** Nothing yet. The physical decoder knows that no row was changed.
+**What was tried.** Nothing was built. The trigger could report the version of the columns that its transaction has not written, and so show that the old ones are untouched.
+But an unreported `ADD COLUMN ... DEFAULT random()`, followed by a reported change of that column, would give the same report, and the replica would answer with nulls.
+The physical decoder knows that no row was changed, but a second reading by the walsender has to come to the same frames.
 
 **How to avoid it.** It ends by itself.
 

@@ -66,7 +66,9 @@ public record ClosureReason(
     DECODER_MISMATCH("The physical decoder and pgoutput gave different rows for the table.", WAIT),
     REPLICA_FAILED(
         "The replica could not apply a change to the table.",
-        "Fix the error on the replica. Tidemark resyncs the table automatically.");
+        "Fix the error on the replica. But if a row is too big, or has a value that PostgreSQL prints and"
+            + " cannot read in, change or delete that row on the source, or name the table in \"exclude\"."
+            + " Tidemark resyncs the table automatically.");
 
     private final String reason;
     private final String fix;

@@ -55,6 +55,7 @@ class QuarantineTest {
       CREATE TABLE early (k int PRIMARY KEY, d int GENERATED ALWAYS AS (2 * k) STORED);
       INSERT INTO early SELECT generate_series(1, 10);
       CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (k int PRIMARY KEY, m mood);
+      CREATE TABLE shapes (k int PRIMARY KEY, c circle);
       CREATE TABLE indexed (k int PRIMARY KEY, v int);
       CREATE TABLE orders (k int PRIMARY KEY);
       CREATE TABLE names (t regclass PRIMARY KEY); INSERT INTO names VALUES ('orders')
@@ -228,6 +229,7 @@ class QuarantineTest {
               random -> POSTING.formatted(1 + random.nextInt(20)))) {
         missingRows();
         rejectedValues();
+        aValueThatPostgresCannotReadIn();
         anIndexThatFails();
         whatCannotBeCreated();
         storageThatSomeoneDropped();
@@ -268,6 +270,18 @@ class QuarantineTest {
       assertClosed("invalid input value for enum", "moods");
       onCopies(copy -> "ALTER TYPE mood RENAME VALUE 'other' TO 'calm'");
       awaitOpen("moods");
+    }
+
+    private void aValueThatPostgresCannotReadIn() {
+      replication.source().execute("INSERT INTO shapes VALUES (1, circle(point(0, 0), -1))");
+      assertClosed("invalid input syntax for type circle", "shapes");
+      String fix = "SELECT fix FROM tidemark.closed_tables WHERE name = 'public.shapes'";
+      eventually(
+          () ->
+              assertThat(replication.replica().rows(fix))
+                  .anyMatch(it -> it.contains("change or delete that row on the source")));
+      replication.source().execute("UPDATE shapes SET c = circle(point(0, 0), 1)");
+      awaitOpen("shapes");
     }
 
     private void anIndexThatFails() {
