@@ -713,6 +713,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [After a switchover, a renamed schema `public` closed the tables that use its types](a-renamed-schema-public-closed-tables-after-a-switchover.md) |
 | Stop | [After an ordinary failover, `promote --replica` refused the only head left](the-only-head-left-was-refused-as-replaced.md) |
 | Stop | [After an unseen change of key, a channel waited for ever for a moved row](half-of-a-moved-row-was-sent.md) |
+| Stop | [After any function was replaced, a pooled session got 40001 for good](a-pooled-session-was-refused-for-good-after-a-deployment.md) |
 | Stop | [After new queues, in-step mode held a shard at an earlier capture's time for ever](in-step-mode-held-a-shard-at-an-earlier-captures-time.md) |
 | Stop | [After new queues, the head never moved to a spare copy](head-never-moved-to-a-spare-copy-after-new-queues.md) |
 | Stop | [After several outages of ZooKeeper, a node never saw a bookie come back](bookies-were-never-seen-again.md) |
@@ -906,6 +907,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [An only head opened before its shards admitted it](a-head-opened-before-its-shards-admitted-it.md) |
 | Stall | [An open `ANALYZE` on the replica held back a change of roles](an-open-analyze-held-back-a-change-of-roles.md) |
 | Stall | [Any role on the source could hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
+| Stall | [At a cut-off, `consistent_lsn()` in a select list discarded all plans for each row](a-stamped-report-discarded-its-plans-for-each-row.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |
 | Stall | [DDL beside an open batch had the source decode it again](ddl-beside-a-batch-had-it-decoded-again.md) |
 | Stall | [Each attempt of capture scanned a backlog for DDL again](backlog-was-scanned-again-by-each-attempt.md) |

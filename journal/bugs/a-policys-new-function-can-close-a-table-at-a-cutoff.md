@@ -8,7 +8,7 @@ Fixed. Stop.
 
 **Cause.** A guard knows a policy's call by a cursor that the filter keeps open (`policy-calls.sql`). The planner makes the first kind of call before there is one. In the second, the guard's statement runs in a worker, which has no cursors. A PL/pgSQL function is not affected.
 
-**Fix.** The filter keeps such a cursor open while the planner simplifies the policy, too. An SQL function's guard is in a subquery, which PostgreSQL runs in the leader.
+**Fix.** The filter keeps such a cursor open while the planner simplifies the policy, too, and again while it plans the policy's subqueries. An independent test found that the first fix had missed `id = (SELECT admits())`. An SQL function's guard is in a subquery, which PostgreSQL runs in the leader.
 To declare the function `STABLE` would have had to follow every change of a policy.
 
 **Test.** `TodaysDefinitionsTest.atACutoff`

@@ -9,8 +9,8 @@ With a policy's replaced function it gave 55000.
 
 **Cause.** `tidemark.consistent_lsn()` discarded the plans only if the cut-off differed from the last one, or a generated column called a guarded function.
 
-**Fix.** At a cut-off or pin it always discards them. That also ends the rule on generated columns.
+**Fix.** At a cut-off or pin it discards them [once in each statement](a-stamped-report-discarded-its-plans-for-each-row.md). That also ends the rule on generated columns.
 
-**Cost.** A query that calls it there for each of its rows plans Tidemark's own functions anew each time. Not measured.
+**Cost.** Each such statement has the session plan anew. Not measured.
 
 **Test.** `TodaysDefinitionsTest.atACutoff`

@@ -112,6 +112,7 @@ class TodaysDefinitionsTest {
   private static final String ACCOUNTS =
       """
       CREATE TABLE accounts (id int PRIMARY KEY, euros int, francs int); INSERT INTO accounts VALUES (1);
+      CREATE FUNCTION open_accounts() RETURNS SETOF accounts STABLE LANGUAGE sql AS 'TABLE accounts';
       CREATE FUNCTION held() RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
         PERFORM pg_advisory_xact_lock_shared(7); RETURN to_regclass('elsewhere'); END $$;
       """;
@@ -156,7 +157,7 @@ class TodaysDefinitionsTest {
           CREATE OR REPLACE FUNCTION is_from_branch(i int) RETURNS bool STABLE PARALLEL SAFE RETURN i < 2;
           CREATE OR REPLACE FUNCTION admits(i int) RETURNS bool LANGUAGE plpgsql STABLE AS 'BEGIN RETURN i < 2; END';
           CREATE FUNCTION first_id() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 1; END';
-          DROP POLICY own ON fines; CREATE POLICY own ON fines USING (id = first_id());
+          DROP POLICY own ON fines; CREATE POLICY own ON fines USING (id = first_id() AND id = (SELECT first_id()));
           ALTER TYPE kind ADD VALUE 'c'; ALTER DOMAIN small ADD CHECK (VALUE < 5)
           """);
       checkRights(bank);
@@ -169,6 +170,7 @@ class TodaysDefinitionsTest {
       checkOldSnapshots(bank);
       checkReplacedTypes(bank);
       checkOldPlans(bank);
+      checkStampedRows(bank);
       softly.assertAll();
     }
   }
@@ -341,13 +343,16 @@ class TodaysDefinitionsTest {
   /** Nor did it have the new rows together with the old function. */
   private void checkOldPlans(OwnRoles bank) throws SQLException {
     try (Connection open = Logins.connect("alice", bank.replica());
+        Connection pooled = Logins.connect("alice", bank.replica());
         Connection old = Logins.connect("alice", bank.replica());
         Connection holder = bank.replica().connect()) {
       answer(open, "PREPARE p AS SELECT euros(euros) FROM accounts");
       answer(open, "ROLLBACK; BEGIN ISOLATION LEVEL READ COMMITTED; EXECUTE p; EXECUTE p");
       answer(old, "PREPARE p AS TABLE accounts");
       answer(old, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE books");
+      answer(pooled, "PREPARE p AS SELECT id FROM open_accounts(); EXECUTE p");
       bank.migrate(NEW_UNIT.formatted("euros", 10));
+      softly.assertThat(answer(pooled, "EXECUTE p")).isEqualTo("1");
       softly.assertThat(answerOnce(open, "EXECUTE p")).as("a kept plan").isIn("5", "40001");
       softly.assertThat(answer(open, "ROLLBACK; EXECUTE p")).isEqualTo("5");
       answerOnce(old, "EXECUTE p");
@@ -364,6 +369,19 @@ class TodaysDefinitionsTest {
       answer(holder, "SELECT pg_advisory_unlock(7)");
       softly.assertThat(report.join()).as("a plan that was being made").isEqualTo("5");
     }
+  }
+
+  /** A report that asks for the LSN in each row keeps its plans meanwhile. */
+  private void checkStampedRows(OwnRoles bank) {
+    afterACutoff(bank, "UPDATE accounts SET euros = 0");
+    String plannings =
+        """
+        COMMIT; BEGIN READ WRITE; CREATE TEMP SEQUENCE plans;
+        CREATE FUNCTION pg_temp.plan() RETURNS int8 IMMUTABLE RETURN nextval('plans');
+        CREATE FUNCTION pg_temp.planned() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN pg_temp.plan(); END';
+        SELECT count(DISTINCT (tidemark.consistent_lsn(), pg_temp.planned())) FROM generate_series(1, 9)
+        """;
+    expectAtCutoff(bank, "1", plannings);
   }
 
   /** One is for being new, and one for the cursor. */

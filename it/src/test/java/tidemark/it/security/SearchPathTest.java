@@ -41,7 +41,7 @@ class SearchPathTest {
       """
       SELECT proname FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
       WHERE nspname ~ '^tidemark' AND proname !~ '_[0-9]+$' AND (prosqlbody IS NULL OR prosecdef)
-        AND prosrc NOT IN ('int8le', 'width_bucket_array')
+        AND prosrc NOT IN ('int8le', 'width_bucket_array') AND prosrc !~ '^SELECT [0-9]+$'
         AND NOT (proname = 'tags_show' -- It is called for each row, and may name only its arguments and built-in operators.
           AND prosrc ~ '^(BEGIN|RETURN|NOT|AND|OR|END|began|ended|hidden|OPERATOR[(]pg_catalog[.][<@=]+[)]|[0-9();[:space:]])*$')
         AND ('search_path=pg_catalog, pg_temp' = ANY (proconfig)) IS NOT TRUE

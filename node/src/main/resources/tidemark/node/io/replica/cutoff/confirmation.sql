@@ -16,15 +16,24 @@ END $$;
 -- A plan may keep the result of a function that has been replaced since the cut-off.
 CREATE FUNCTION tidemark.note_confirmation(lsn int8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('SET tidemark.confirmed = %L', tidemark.confirmation(lsn));
+  EXECUTE format(
+    'SET tidemark.confirmed = %L; SET tidemark.confirmed_at = %L', tidemark.confirmation(lsn), date_part('epoch', statement_timestamp()));
   DISCARD PLANS;
 END $$;
 
--- For tidemark.consistent_lsn(). Returns its argument. Each call counts, since plans may have been made at the present
--- after the last.
+-- For tidemark.consistent_lsn(). Returns its argument. Plans may have been made at the present since the last call, unless
+-- both are for rows of one query. The statements of a string or a routine share their timestamp.
 CREATE FUNCTION tidemark.confirm(lsn int8) RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL UNSAFE AS $$
+DECLARE
+  callers text;
 BEGIN
-  IF current_setting('tidemark.as_of', true) <> '' THEN
+  IF coalesce(current_setting('tidemark.as_of', true), '') = '' THEN
+    RETURN lsn;
+  END IF;
+  GET DIAGNOSTICS callers = PG_CONTEXT;
+  IF current_setting('tidemark.confirmed', true) IS DISTINCT FROM tidemark.confirmation(lsn)
+    OR current_setting('tidemark.confirmed_at', true) IS DISTINCT FROM date_part('epoch', statement_timestamp())::text
+    OR concat(callers, current_query()) COLLATE "C" ~* '\mreset\s|as_of.*as_of|"(select |\w+ := )?tidemark\.consistent_lsn\(\)"' THEN
     PERFORM tidemark.require_no_earlier_cursor();
     PERFORM tidemark.note_confirmation(lsn);
   END IF;

@@ -1,16 +1,16 @@
 -- A plan keeps the text of a routine that it has inlined, and a transaction need not notice a new text before it ends. On the
 -- source, a deployment that locks its tables waits for such readers. Here their tables refuse the later rows.
 
--- Rises in each transaction that replaces a routine. That resets the plans of every table's view. The number is in this text,
--- so that a session notices it together with the routine.
-CREATE FUNCTION tidemark.routines_version() RETURNS int8 LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT 0';
+-- Rises in each transaction that replaces a routine, to the time in microseconds. The number is in this text, so that a session
+-- notices it together with the routine. It has to be inlined: only then does every plan that has it depend on it.
+CREATE FUNCTION tidemark.routines_version() RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS 'SELECT 0';
 
 CREATE FUNCTION tidemark_data.raise_routines_version() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF current_setting('tidemark.routines_raised_in', true) IS DISTINCT FROM pg_current_xact_id()::text THEN
     EXECUTE format(
-      'CREATE OR REPLACE FUNCTION tidemark.routines_version() RETURNS int8 LANGUAGE sql IMMUTABLE PARALLEL SAFE '
-      'SET search_path = pg_catalog, pg_temp AS %L', 'SELECT ' || tidemark.routines_version() + 1);
+      'CREATE OR REPLACE FUNCTION tidemark.routines_version() RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE AS %L',
+      'SELECT ' || greatest(tidemark.routines_version() + 1, (date_part('epoch', clock_timestamp()) * 1e6)::int8));
     PERFORM set_config('tidemark.routines_raised_in', pg_current_xact_id()::text, true);
   END IF;
 END $$;
@@ -26,12 +26,21 @@ BEGIN
   RETURN ARRAY[noticed, (TABLE tidemark.routines_of_snapshot), date_part('epoch', now()) * 1e6]::int8[];
 END $$;
 
--- Part of each view's guard.
-CREATE FUNCTION tidemark.require_planned_routines(planned int8[]) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER AS $$
+CREATE FUNCTION tidemark_data.discard_plans() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM FROM tidemark.routines_of_snapshot
+  DISCARD PLANS;
+END $$;
+
+-- Part of each view's guard. PostgreSQL can keep a plan for good if the change came while it made that. So one that a much
+-- later transaction still has is discarded. Not sooner, since a parallel query cannot do that.
+CREATE FUNCTION tidemark.require_planned_routines(planned int8[]) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER AS $$
+DECLARE
+  missed int8;
+BEGIN
+  SELECT seen INTO missed FROM tidemark.routines_of_snapshot
   WHERE seen > planned[1] OR seen > planned[2] AND planned[3] = (date_part('epoch', now()) * 1e6)::int8;
   IF FOUND THEN
+    PERFORM tidemark_data.discard_plans() WHERE now() > to_timestamp(missed / 1e6 + 5);
     RAISE 'a function has been replaced since this statement was planned' USING ERRCODE = '40001',
       HINT = 'Try again, in a new transaction.';
   END IF;

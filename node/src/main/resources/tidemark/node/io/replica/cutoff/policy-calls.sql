@@ -30,7 +30,8 @@ BEGIN
 END $$;
 
 -- Not truly IMMUTABLE: the planner calls these two, so that other readers' policies can use an index. To confirm a cut-off
--- discards the plans. Between them it makes the policy's IMMUTABLE calls, so those get a sign too.
+-- discards the plans. Between them it makes the policy's IMMUTABLE calls, so those get a sign too. It comes to subqueries
+-- later, so a filter has both again as subqueries.
 CREATE FUNCTION tidemark_data.meets_guard_planning(calls jsonb) RETURNS bool LANGUAGE sql IMMUTABLE PARALLEL SAFE
   RETURN CASE WHEN tidemark_data.meets_guard(calls) THEN tidemark_data.begin_policy() IS NOT NULL ELSE false END;
 

@@ -169,8 +169,9 @@ BEGIN
   INTO columns, condition;
   IF wanted -> 'calls' <> '[]' THEN -- See policy-calls.sql.
     condition := format(
-      'CASE WHEN tidemark_data.meets_guard_planning(%L) THEN tidemark_data.end_policy(tidemark_data.begin_policy(), %s) '
-      'AND tidemark_data.end_policy_planning() ELSE %2$s END',
+      'CASE WHEN tidemark_data.meets_guard_planning(%L) THEN (SELECT tidemark_data.meets_guard_planning(%1$L)) '
+      'AND tidemark_data.end_policy(tidemark_data.begin_policy(), %2$s) '
+      'AND tidemark_data.end_policy_planning() AND (SELECT tidemark_data.end_policy_planning()) ELSE %2$s END',
       wanted -> 'calls', condition);
   END IF;
   RETURN format(
