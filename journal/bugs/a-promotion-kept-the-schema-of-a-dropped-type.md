@@ -8,8 +8,8 @@ Fixed. Wrong answer.
 
 **Cause.** [The earlier fix](a-dropped-schema-stays-on-the-replica.md) knew only the schemas that had held a table's view.
 
-**Fix.** A promotion drops every empty schema of Tidemark's role that the source lacks. One that never held such a view stays if it has a comment, or if another role has a right in it.
+**Fix.** A server notes each schema whose name the source gives up. One that comes and goes between two published LSNs is still missed.
 
-**Cost.** An empty schema that was made by hand with Tidemark's role, and never granted, goes too.
+**What failed.** The first fix dropped every empty schema of Tidemark's role that nobody else had a right in. An independent test showed that this took an administrator's own, with its default privileges.
 
-**Test.** `WayBackTest.typesThatNoTableUsesAnyMoreAndARenamedSchemaPublicAreNoObstacles`
+**Test.** `WayBackTest.typesThatNoTableUsesAnyMoreAndARenamedSchemaPublicAreNoObstacles`, and `ReplicaRemainsTest.readersKeepTheirSchema…` for the schema that stays

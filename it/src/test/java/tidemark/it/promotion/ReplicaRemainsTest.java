@@ -38,6 +38,7 @@ class ReplicaRemainsTest {
           GRANT SELECT ON core.accounts TO analyst; CREATE SCHEMA staging; CREATE TABLE staging.batch (id int PRIMARY KEY)
           """);
       drill.first().execute("DROP SCHEMA staging CASCADE");
+      site.execute("BEGIN READ WRITE; CREATE SCHEMA by_hand; COMMIT");
       awaitFollowing(site, drill.first());
       eventually(() -> assertThat(answer(site, "teller", "SHOW app.branch")).isEqualTo("1"));
 
@@ -57,6 +58,7 @@ class ReplicaRemainsTest {
           softly -> {
             softly.assertThat(mayUse).contains("t").doesNotContain("f");
             softly.assertThat(answer(site, "keeper", "CREATE SCHEMA staging")).isEmpty();
+            softly.assertThat(answer(site, "keeper", "CREATE SCHEMA by_hand")).isEqualTo("42P06");
             softly.assertThat(answer(site, "teller", "SHOW app.branch")).isEqualTo("2");
           });
     }

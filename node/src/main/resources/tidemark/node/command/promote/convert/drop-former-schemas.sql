@@ -1,14 +1,11 @@
--- Drops our empty schemas that the source no longer has. One that has never held a table's view was made for a type or
--- a routine, or by hand. It stays if it has a comment, or if another role has any right in it.
+-- Drops the schemas that were made for the source's objects, and that the source no longer has, if they are empty.
 DECLARE
   former regnamespace;
 BEGIN
   FOR former IN
-    SELECT oid FROM pg_namespace n
-    WHERE nspname NOT IN (SELECT json_array_elements_text({lasting}::json)::name)
-      AND nspname !~ '^(pg_|tidemark|public$|information_schema$)' AND pg_get_userbyid(nspowner) = current_user
-      AND (EXISTS (SELECT FROM tidemark_data.view_schema WHERE schema = n.oid AND name = nspname)
-        OR obj_description(oid, 'pg_namespace') IS NULL AND NOT EXISTS (SELECT FROM aclexplode(nspacl) WHERE grantee <> nspowner))
+    SELECT DISTINCT n.oid FROM tidemark_data.view_schema JOIN pg_namespace n ON n.oid = schema
+    WHERE nspname = name AND nspname <> 'public' AND pg_get_userbyid(nspowner) = current_user
+      AND nspname NOT IN (SELECT json_array_elements_text({lasting}::json)::name)
   LOOP
     BEGIN
       EXECUTE format('DROP SCHEMA %s', former);

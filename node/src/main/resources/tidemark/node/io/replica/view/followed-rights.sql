@@ -41,6 +41,14 @@ BEGIN
         SELECT oid FROM pg_roles WHERE rolname = grantee AND NOT rolsuper UNION ALL SELECT 0 WHERE grantee = 'public' OFFSET 0) role(id));
 END $$;
 
+-- For a name that the source's schema has given up. A promotion drops what has that name here, once it is empty.
+CREATE FUNCTION tidemark_data.note_former_schema(f tidemark_data.followed) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO tidemark_data.view_schema SELECT n.oid, nspname FROM pg_namespace n
+  WHERE n.oid = tidemark_data.present(f) AND pg_get_userbyid(nspowner) = current_user
+    AND NOT EXISTS (SELECT FROM tidemark_data.view_schema WHERE schema = n.oid);
+END $$;
+
 -- A schema is made by the first object that needs it.
 CREATE FUNCTION tidemark_data.follow_schema(f tidemark_data.followed) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -50,6 +58,7 @@ DECLARE
 BEGIN
   IF f.made_name <> f.wanted ->> 'name' THEN
     PERFORM tidemark_data.change_grants(f.kind, tidemark_data.present(f), f.granted, '[]');
+    PERFORM tidemark_data.note_former_schema(f);
     UPDATE tidemark_data.followed SET made = NULL WHERE kind = 'SCHEMA' AND wanted ->> 'name' = f.made_name;
   ELSIF f.made_name IS NULL AND has_schema_privilege('public', id, 'USAGE') AND NOT grants @> everyone THEN
     -- Here it is open to all, as "public" is in a new database. Those whom the replica has granted a table stay in.

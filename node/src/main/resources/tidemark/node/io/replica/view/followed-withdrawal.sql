@@ -184,6 +184,7 @@ BEGIN
   IF f.kind IN ('TABLE', 'SCHEMA') THEN
     PERFORM tidemark_data.change_grants(f.kind, tidemark_data.present(f), f.granted, '[]');
     PERFORM tidemark_data.spend_filter(f.routine);
+    PERFORM tidemark_data.note_former_schema(f) WHERE f.kind = 'SCHEMA';
   ELSIF f.kind = 'REVOCATION' THEN
     PERFORM tidemark_data.follow_revocation(f);
   ELSIF f.blocks IS NOT NULL THEN

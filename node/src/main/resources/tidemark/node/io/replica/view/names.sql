@@ -84,7 +84,7 @@ BEGIN
   END IF;
 END $$;
 
--- The name that each schema had when it got its first view.
+-- The name that each schema had when it got its first view, or when the source gave that name up.
 CREATE TABLE tidemark_data.view_schema (schema regnamespace NOT NULL, name name NOT NULL);
 
 -- Views are found by name, and the owner of two schemas can swap them: a view that it may read would get another
