@@ -130,6 +130,14 @@ class PauseAndWaitTest {
           replica.execute(waitFor(Lsn.parse(source.value("SELECT " + end)), "3 min"));
         }
       }
+
+      // A new setting makes the gate ask for a new session, which the source refuses.
+      server
+          .database("postgres")
+          .execute("ALTER DATABASE idle ALLOW_CONNECTIONS false; ALTER DATABASE idle SET timezone = 'Asia/Tokyo'");
+      eventually(() -> assertThat(server.log()).contains("not currently accepting connections"));
+      replica.execute(waitFor(Lsn.ZERO, "1 min"));
+
       assertThat(refusal(replica, "BEGIN; " + waitFor(Lsn.ZERO, "0"))).isEqualTo("2D000");
 
       assertThat(replication.run().stop()).isZero();

@@ -162,8 +162,10 @@ public final class UpstreamPoller {
   private void pollSource(Scope scope) throws IOException, SQLException, InterruptedException {
     try {
       String ours = replicator;
-      WalPositionProbe positionProbe = Source.of(config).positionProbe(scope, ours);
+      Scope connection = scope.own(new Scope());
+      WalPositionProbe positionProbe = Source.of(config).positionProbe(connection, ours);
       for (int readings = 1; ; readings++) {
+        boolean isOutdated = false;
         long asked = System.nanoTime();
         WalPositionProbe.Reading reading = positionProbe.read();
         sourceReading = Optional.of(new SourceReading(asked, reading));
@@ -173,10 +175,8 @@ public final class UpstreamPoller {
             && (readings % READINGS_FOR_SETTINGS == 1 || settings.equals(DatabaseSettings.UNKNOWN))
             && !isRefused(positionProbe)) {
           Optional<DatabaseSettings> now = positionProbe.settings();
-          if (now.isEmpty()) {
-            return;
-          }
-          settings = now.get();
+          isOutdated = now.isEmpty();
+          settings = now.orElse(settings);
         }
         if (readings == 1 || !abandonedSlots.isEmpty()) {
           List<String> now =
@@ -184,10 +184,25 @@ public final class UpstreamPoller {
           now.stream().filter(each -> !abandonedSlots.contains(each)).forEach(LOG::warn);
           abandonedSlots = now;
         }
-        if (readings == READINGS_OF_A_SESSION || !ours.equals(replicator)) {
-          return;
+        if (isOutdated || readings % READINGS_OF_A_SESSION == 0 || !ours.equals(replicator)) {
+          // Waits depend on this session, so it stays if the source gives no other.
+          Scope next = scope.own(new Scope());
+          try {
+            String present = replicator;
+            positionProbe = Source.of(config).positionProbe(next, present);
+            scope.release(connection);
+            connection = next;
+            ours = present;
+            readings = 0;
+          } catch (SQLException e) {
+            scope.release(next);
+            if (Database.isUnavailable(e)) {
+              throw e;
+            }
+          }
         }
-        vouching.serve(() -> endIfAccepted(positionProbe), System.nanoTime() + SOURCE_POLL_NANOS);
+        WalPositionProbe asking = positionProbe;
+        vouching.serve(() -> endIfAccepted(asking), System.nanoTime() + SOURCE_POLL_NANOS);
       }
     } catch (IOException | SQLException e) {
       refusal = Optional.of(e);
