@@ -833,6 +833,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Harm to the source | [The gate's empty commit waited for the source's synchronous standby](gates-empty-commit-waited-for-a-standby.md) |
 | Harm to the source | [The notes on the source made an ordinary role's `pg_dump` fail](notes-made-an-owners-dump-fail.md) |
 | Harm to the source | [The old slot kept all WAL after the node and the replica had returned empty](slot-was-orphaned-when-node-and-replica-returned-empty.md) |
+| Harm to the source | [The second decoding reread every open batch, again and again](the-second-decoding-reread-every-open-batch.md) |
 | Harm to the source | [The source stayed closed while a promotion hung on a site that was cut off](a-frozen-site-kept-the-source-closed.md) |
 | Harm to the source | [The statements that undo a promotion's stop could leave the source refusing all writes](undoing-a-stop-left-its-triggers-in-force.md) |
 | Harm to the source | [Tidemark undid the user's own replica identity](tidemark-undid-the-users-replica-identity.md) |
@@ -923,6 +924,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [The guards against a lost REVOKE and against ONLY refuse some harmless statements](guards-refuse-some-harmless-statements.md) |
 | Stall | [Tidemark's own index build closed a table, in place of losing its index](an-index-build-closed-a-table-whose-row-it-rejected.md) |
 | Stall | [Under an old snapshot, the collector passed over some old versions](old-versions-were-passed-over-under-an-old-snapshot.md) |
+| Stall | [Waits failed while the gate renewed its session on the source](waits-failed-while-the-gate-renewed-its-session.md) |
 | Stall | [Without a gate, a head's readers took all connections of a copy](readers-without-a-gate-took-a-copys-connections.md) |
 | Status | [A bench without a warm-up could miss its own load](a-late-bench-measured-no-load.md) |
 | Status | [A carried function or view that was altered on the replica stayed so](a-carried-function-that-was-altered-stayed-so.md) |

@@ -9,6 +9,7 @@ Open. Wrong answer.
 All of this has to hold:
 - A walsender decodes the WAL. [The physical decoder notices it](a-revert-spliced-the-physical-stream.md).
 - The WAL is not [decoded a second time](a-revert-spliced-the-logical-stream.md), as it is by default. Either the source has no slot or connection to spare for that, and capture warns.
+  Or [the slot keeps over 64 MB](the-second-decoding-reread-every-open-batch.md), and the source is back within 0.5 s of its snapshot.
   Or it has `track_commit_timestamp` on, and the lost bytes have no commit: they are keepalives, or rows of a large transaction that is streamed.
 - Tidemark has sent nothing on the replication connection since the snapshot. Otherwise the server misses bytes that will never be sent again, and the connection times out. A running capture answers every 0.1 s under load.
 - It has passed on no commit since the snapshot. Each takes a question on a second connection, which breaks in the same way. If something hides that, [the note on the source has fallen](a-source-that-went-back-beneath-its-sessions-was-followed.md).
@@ -24,7 +25,7 @@ At a difference, capture starts again, and has passed nothing on. That costs a s
 **What was tried.** Without a slot, [a new stream for each commit](a-revert-spliced-the-logical-stream.md) kept resyncs from ending. Replacing only the walsender, as a handover does, was not tried.
 A walsender does stand still while it has only the first byte of a message, so two that take turns would send only flushed WAL. But a fast shutdown of the source then waits for a frozen capture.
 
-With `track_commit_timestamp`, the second decoding could run as well. It is left out on purpose: each one rereads every open batch, and that setting is the only way to logical decoding with little lag.
+With `track_commit_timestamp`, the second decoding could run as well. It is left out on purpose: that setting is the way to logical decoding with the least lag.
 Counters such as `pg_stat_replication_slots.total_bytes` depend only on lengths. TLS does not help, since each record is sealed with its number and not with the records before it.
 
 **How to avoid it.** Allow [the physical decoder](../../docs/decoding.md), and keep two replication slots free. Otherwise restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.

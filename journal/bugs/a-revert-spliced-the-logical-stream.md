@@ -14,7 +14,7 @@ which is the same whether the transaction was streamed or not (`TransactionDiges
 | Other options | Why not |
 |---|---|
 | Check afterwards, before the slot is advanced | Readers get the spliced history meanwhile |
-| Suspect a revert only after a silence | It rests on how long a revert takes |
+| Always decode only after a silence | It rests on how long a revert takes, so it is kept for when a decoding is dear |
 | Hold the one walsender at a lock, by a row filter that opens a table, until its WAL has been flushed | It would be exact and quick, but needs a published table of Tidemark's and an exclusive lock every few milliseconds. Not tried |
 | Read the commit records in a physical stream | Only where `pg_hba.conf` allows that, and there the physical decoder is at work |
 
@@ -24,6 +24,6 @@ So it now warns and goes on, [which is open](a-revert-can-splice-the-replication
 **Cost.** It falls on logical decoding without `track_commit_timestamp`, and so on a handover too. It was not measured under load.
 - One session and one temporary slot. Up to four decodings a second, each with a few lines in the source's log.
 - A commit waits up to 250 ms and one decoding, in which the stream stands still. An LSN without a commit waits a second.
-- Each decoding rereads the WAL from the slot's `restart_lsn`, and so all of an open batch. [An earlier trial](../experiments/walsender/second-reading.py) took 0.11 s at 1,000 transactions a second. Beside 2 million open rows it took 4.4 s, and five readings spilled 767 MB.
+- Each decoding rereads the WAL from the slot's `restart_lsn`. [Above 64 MB](the-second-decoding-reread-every-open-batch.md) it is left out unless the source has been silent.
 
 **Test.** `SplicedStreamTest.rowsThatTheSourceDecodesOtherwiseAreReadAgain`, for a small and a streamed transaction. Its proxy delivers the lost bytes. It reverts no machine.

@@ -134,7 +134,8 @@ class PauseAndWaitTest {
       // A new setting makes the gate ask for a new session, which the source refuses.
       server
           .database("postgres")
-          .execute("ALTER DATABASE idle ALLOW_CONNECTIONS false; ALTER DATABASE idle SET timezone = 'Asia/Tokyo'");
+          .execute(
+              "ALTER DATABASE idle ALLOW_CONNECTIONS false; ALTER DATABASE idle SET timezone = 'Asia/Tokyo'");
       eventually(() -> assertThat(server.log()).contains("not currently accepting connections"));
       replica.execute(waitFor(Lsn.ZERO, "1 min"));
 

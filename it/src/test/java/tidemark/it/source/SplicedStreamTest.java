@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.source.Sources.createSource;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import tidemark.core.source.PgOutput;
 import tidemark.it.fixture.OpenTransaction;
@@ -17,6 +20,7 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Wait;
 
 /**
  * A proxy delivers a commit of a lost history in place of an equally long one, as TCP does after a
@@ -56,6 +60,23 @@ class SplicedStreamTest {
         }
         assertThat(replication.run().log()).contains("has changed on the source");
 
+        // Behind an open transaction and much WAL, only a silence calls for a second decoding.
+        try (OpenTransaction unused =
+            OpenTransaction.on(source, "BEGIN; INSERT INTO words DEFAULT VALUES")) {
+          for (int segment = 0; segment < 6; segment++) {
+            source.execute("INSERT INTO words DEFAULT VALUES", "SELECT pg_switch_wal()");
+          }
+          eventually(
+              () -> {
+                source.execute("INSERT INTO words DEFAULT VALUES");
+                assertThat(source.rows("SELECT FROM pg_replication_slots WHERE temporary"))
+                    .isEmpty();
+              });
+          replication.assertSame();
+          spliceInASilence(proxy, source);
+          replication.assertSame();
+        }
+
         // Without a slot to spare it says so, and goes on.
         source.execute(
             "SELECT pg_create_physical_replication_slot('taken_' || i) FROM generate_series(1, 2) i",
@@ -68,6 +89,17 @@ class SplicedStreamTest {
             });
       }
     }
+  }
+
+  /** No request gets through for a second, as while the machine is being reverted. */
+  private static void spliceInASilence(RewritingProxy proxy, Database source) {
+    CountDownLatch resumed = new CountDownLatch(1);
+    proxy.observe((client, request) -> Uninterruptibles.awaitUninterruptibly(resumed));
+    Wait.sleep(Duration.ofSeconds(1));
+    proxy.replaceInAnswers("kept!", "lost!");
+    source.execute("INSERT INTO words (word) VALUES ('kept!')");
+    endSpliceWithStream(proxy);
+    resumed.countDown();
   }
 
   private static void endSpliceWithStream(RewritingProxy proxy) {

@@ -39,6 +39,9 @@ import tidemark.node.io.source.objects.SourceObjects;
  * the request too. That holds for the second decoding, and for a new walsender's backlog. So a
  * difference only has to end the stream.
  *
+ * <p>Each decoding rereads the WAL from the oldest open transaction on. While that is much, only
+ * what was flushed in a silence of the source is decoded again ({@link SilenceWatch}).
+ *
  * <p>This decoding does not stream. So it also checks the transactions that the walsender may have
  * streamed wrongly ({@link StreamDoubts}), even where nothing else is compared.
  */
@@ -66,10 +69,17 @@ final class SecondDecoding implements MessageStream {
 
   private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A frozen capture must not keep the copy, which holds back WAL. */
-  private static final String IDLE_TIMEOUT = "SET idle_session_timeout = '1min'";
+  /**
+   * A frozen capture must not keep the copy, which holds back WAL. What is usually reread is not
+   * spilled.
+   */
+  private static final String SETTINGS =
+      "SET idle_session_timeout = '1min'; SET logical_decoding_work_mem = '128MB'";
 
   private static final long PING_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** So much takes up to a second. */
+  private static final long MOST_REREAD_BYTES = 64 << 20;
 
   /** Bounds the digests that are kept. */
   private static final long LONGEST_STRETCH_BYTES = 64 << 20;
@@ -103,6 +113,7 @@ final class SecondDecoding implements MessageStream {
 
   private Scope connection = new Scope();
   private Optional<Session> session = Optional.empty();
+  private Optional<SilenceWatch> silences = Optional.empty();
   private long decodedNanos = System.nanoTime();
   private long retryNanos = System.nanoTime();
   private long usedNanos;
@@ -193,7 +204,7 @@ final class SecondDecoding implements MessageStream {
   }
 
   /** One that is not worth a decoding yet goes on with a lower LSN. The source sends more. */
-  private byte[] confirmKeepalive(byte[] message) throws SQLException {
+  private byte[] confirmKeepalive(byte[] message) throws IOException, SQLException {
     Lsn lsn = PgOutput.lsnOf(message);
     long now = System.nanoTime();
     if (!decoded.covers(lsn) && now - decodedNanos >= Math.max(LONG_PAUSE_NANOS, tookNanos)) {
@@ -212,21 +223,27 @@ final class SecondDecoding implements MessageStream {
   }
 
   /** Goes as far as the WAL is flushed. The walsender has sent {@code sent}. */
-  private void decodeAgain(Lsn sent) throws SQLException {
+  private void decodeAgain(Lsn sent) throws IOException, SQLException {
     long began = System.nanoTime();
     if (began - retryNanos < 0) {
       leaveUnchecked(sent);
+      return;
+    } else if (skipsIfNeverSilent(sent)) {
       return;
     } else if (began - usedNanos > PING_NANOS) {
       pingOrClose();
     }
     try {
       Session asked = session.isPresent() ? session.get() : connect(decoded);
+      if (silences.isEmpty() && SilenceWatch.ask(asked, slot).rereadBytes() > MOST_REREAD_BYTES) {
+        silences = Optional.of(new SilenceWatch(scope, opener, slot));
+      }
       decoded = decodeStretch(asked, decoded, sent, expected::add);
     } catch (SQLException e) {
       if (Database.isUnavailable(e)) {
         throw e;
       }
+      // A new stream for each commit would be safe too, but no resync outlasts its stream.
       WARNINGS.warn(
           "the source cannot decode its WAL a second time, so a revert of its machine could go unnoticed: "
               + Database.firstLine(e));
@@ -238,6 +255,21 @@ final class SecondDecoding implements MessageStream {
     decodedNanos = System.nanoTime();
     usedNanos = decodedNanos;
     tookNanos = decodedNanos - began;
+  }
+
+  private boolean skipsIfNeverSilent(Lsn sent) throws InterruptedIOException {
+    Optional<SilenceWatch.Heard> heard =
+        silences.isPresent() ? silences.get().await(sent) : Optional.empty();
+    if (heard.isEmpty() || heard.get().rereadBytes() < MOST_REREAD_BYTES / 2) {
+      silences.ifPresent(SilenceWatch::close);
+      silences = Optional.empty();
+      return false;
+    } else if (!decoded.covers(heard.get().afterSilence())) {
+      return false;
+    }
+    close();
+    leaveUnchecked(heard.get().flushed());
+    return true;
   }
 
   /** Returns where the stretch ends. */
@@ -262,7 +294,6 @@ final class SecondDecoding implements MessageStream {
     return end.max(asked.lsn(POSITION, copyName(asked)));
   }
 
-  /** A new stream for each commit would be safe too, but no resync outlasts its stream. */
   private void leaveUnchecked(Lsn sent) {
     decoded = decoded.max(sent);
     unchecked = decoded;
@@ -271,7 +302,7 @@ final class SecondDecoding implements MessageStream {
   private Session connect(Lsn from) throws SQLException {
     connection = scope.own(new Scope());
     Session opened = opener.open(connection);
-    opened.execute(SqlDecoder.SETTINGS + ";" + IDLE_TIMEOUT);
+    opened.execute(SqlDecoder.SETTINGS + ";" + SETTINGS);
     UnconvertedText.request(opened);
     opened.withNetworkTimeout(Duration.ZERO); // It is silent until all has been decoded.
     if (!opened.queryBoolean(COPY_SLOT, slot, copyName(opened))) {
