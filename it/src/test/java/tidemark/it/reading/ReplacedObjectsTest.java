@@ -177,10 +177,10 @@ class ReplacedObjectsTest {
   void aPolicyOnAColumnWithACatalogsNameIsCarried() {
     bank.migrate(
         """
-        CREATE TABLE kinds AS SELECT 1 AS pg_type; GRANT SELECT ON kinds TO analyst;
-        ALTER TABLE kinds ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON kinds USING (pg_type = 1)
+        CREATE TABLE kinds AS SELECT 1 AS pg_type, 2 AS pg_id; GRANT SELECT ON kinds TO analyst;
+        ALTER TABLE kinds ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON kinds USING (coalesce(pg_type, pg_id) = 1)
         """);
-    assertThat(bank.as("analyst", "TABLE kinds")).isEqualTo("1");
+    assertThat(bank.as("analyst", "SELECT pg_type FROM kinds")).isEqualTo("1");
   }
 
   @Test

@@ -237,6 +237,11 @@ class OpeningTest {
       LocalCluster cluster = replication.cluster();
       Database replica = replication.replica();
       replication.catchUp();
+      RoleSet read;
+      try (ZooKeeperSession zooKeeper = new ZooKeeperSession(cluster.config())) {
+        zooKeeper.awaitConnection();
+        read = zooKeeper.await(Znodes.ROLES, RoleSet.class);
+      }
       cluster.nodes().forEach(ChildProcess::kill);
       String term = replica.value("SELECT gate_term FROM tidemark.consistent");
       cluster.nodesWith("gate").get(0).restart();
@@ -245,9 +250,8 @@ class OpeningTest {
 
       try (ZooKeeperSession zooKeeper = new ZooKeeperSession(cluster.config())) {
         zooKeeper.awaitConnection();
-        RoleSet read = zooKeeper.await(Znodes.ROLES, RoleSet.class);
         String renamed = read.json().replace("auditors", "inspectors");
-        zooKeeper.write(Znodes.ROLES, new RoleSet(read.queues(), read.version() + 1, renamed));
+        zooKeeper.write(Znodes.ROLES, new RoleSet(read.queues(), Long.MAX_VALUE, renamed));
       }
       cluster.nodesWith("apply").get(0).restart();
 

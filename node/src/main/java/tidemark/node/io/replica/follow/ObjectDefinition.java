@@ -59,13 +59,24 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
           + "|pg_(?:get_|stat_|relation_|partition_|identify_|describe_|sequence_)\\w+|pg_\\w+_is_visible"
           + "|pg_(?:table|indexes|total_relation|database)_size)(?=\\s*\\()";
 
+  /** The relations of {@code pg_catalog}, but for the lists of time zones. */
+  private static final String CATALOG =
+      "pg_(?:aggregate|aios|am(?:op|proc)?|attrdef|attribute|auth_members|authid|available_extension\\w+"
+          + "|backend_memory_contexts|cast|class|collation|config|constraint|conversion|cursors|database"
+          + "|db_role_setting|default_acl|(?:sh)?(?:depend|description|seclabels?)|enum|event_trigger|extension"
+          + "|file_settings|foreign_(?:data_wrapper|server|table)|group|hba_file_rules|ident_file_mappings"
+          + "|index(?:es)?|inherits|init_privs|language|largeobject\\w*|locks|matviews|namespace|opclass|operator"
+          + "|opfamily|parameter_acl|partitioned_table|polic(?:y|ies)|prepared_(?:statements|xacts)|proc"
+          + "|publication\\w*|range|replication_\\w+|rewrite|roles|rules|sequences?|settings|shadow|shmem_\\w+"
+          + "|stat(?:io)?_\\w+|stat(?:s|istic)(?:_ext\\w*)?|subscription(?:_rel)?|tables|tablespace|transform|trigger"
+          + "|ts_(?:config\\w*|dict|parser|template)|type|user(?:_mappings?)?|views|wait_events)\\b";
+
   private static final Pattern READS_CATALOGS =
       Pattern.compile(
           "(?i)(?:(?:(?<![\\w.\"])(?:FROM|JOIN|TABLE|ONLY)\\b|,)[\\s(\"]*+(?=pg_)"
               + "|(?<![\\w.\"])(?=(?:pg_catalog\\.)?%1$s)|\\b(?=information_schema))(?:pg_catalog\"?\\.\"?)?"
                   .formatted(LOOK_UP)
-              + "(%s|pg_(?!lsn\\b|temp\\b|catalog\\b|timezone_)\\w++(?!\"?\\s*[(.])"
-                  .formatted(LOOK_UP)
+              + "(%s|%s".formatted(LOOK_UP, CATALOG)
               + "|information_schema\"?\\.\"?(?!sql_identifier|character_data|cardinal_number|yes_or_no|time_stamp)\\w+)");
   private static final Pattern SEARCHES_TEXT =
       Pattern.compile("(?i)to_ts(vector|query)|ts_(headline|lexize|debug)|@@");
