@@ -39,6 +39,8 @@ So does [a function that a guard would give a snapshot of its own](bugs/a-guarde
 A stub under a dropped table's name would hide its namesake from readers of the present. So a table's guard gets the reader's search path.
 A routine that the operator has made by hand for an index is left as it is.
 
+A routine's *old* text has no guard, so [each table's plan notes a version of the routines](bugs/a-statement-ran-an-old-function-on-new-rows.md).
+
 A first version made every guarded routine `STABLE`. A test then could not index a new function, because another had left a cut-off. Only one that replaces another needs it.
 
 ## Pins and rollbacks
@@ -52,5 +54,6 @@ Copying a table's rows at a migration would stop the collector for as long. Keep
 so a copy that has missed that, by an upgrade or a rebuild, has none and refuses. The cap gives up such storage before any cut-off: otherwise one large rewrite would end them all.
 
 `RandomMigrationsTest` repeats queries and exports at cut-offs and pins after random migrations, kills and moves of the name. It ends with a new head, and with `-Dbooks.thorough` it also rebuilds a copy.
+It fails in both pairings if the first arm of views does nothing, and also if routines get no guard.
 
 None of the costs above was measured.

@@ -9,6 +9,7 @@ Open. Stop.
 **Cause.** PostgreSQL lets another collation win only over the built-in default, not over the head's copy of it.
 
 **What was tried.** No change was built. Without the copy, a shard would compare in another collation than the reader's.
+A table's column could keep the built-in one. But a head's SQL can no longer name that, so each place that repeats a column's collation would have to write `pg_attribute`: foreign tables, filters, placeholders and guarded views. A subquery's column would still conflict.
 
 **How to avoid it.** Write `COLLATE` in the comparison.
 

@@ -10,6 +10,7 @@ Open. Status.
 that of the widest table has PostgreSQL's 1,600 already.
 
 **What was tried.** The column is there for every narrower table. Allowing one column less would close a table that can be read today.
+Left to try: for that width, the shard's view calls a null `_tm_refuse` `ctid`, and the head maps it with `column_name`. An upgrade would have to change both together.
 
 **How to avoid it.** Read the replicated table in a `WITH ... AS MATERIALIZED`.
 
