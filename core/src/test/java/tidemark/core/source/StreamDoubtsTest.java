@@ -10,7 +10,7 @@ class StreamDoubtsTest {
   private static final int START = 1000;
   private static final int PLAIN = 48;
 
-  private final StreamDoubts doubts = new StreamDoubts(new Lsn(START));
+  private final StreamDoubts doubts = new StreamDoubts(new Lsn(START), 8192);
 
   @Test
   void aPlainBatchIsTrustedBesideOneThatRollsBackASavepoint() {
@@ -22,15 +22,28 @@ class StreamDoubtsTest {
   }
 
   @Test
-  void aCommitRecordThatListsAnythingIsDoubted() {
+  void aCommitRecordWithRoomForAnInvalidationIsDoubted() {
     block(7, START);
-    assertThat(isDoubted(7, PLAIN + 8)).isTrue();
+    assertThat(isDoubted(7, PLAIN + 24)).isTrue();
     assertThat(doubts.follow(message('C', 0, ByteBuffer.allocate(25)))).isFalse();
     assertThat(doubts.isDoubtedCommit()).isFalse();
   }
 
+  /** The record has 46 + 4 + 12,000 bytes, a longer header, and one of a page. */
   @Test
-  void soIsATransactionThatBeganBeforeTheStream() {
+  void savepointsThatAreKeptAreNoReason() {
+    for (int more : new int[] {0, 16}) {
+      doubts.follow(message('S', START, ByteBuffer.allocate(5).putInt(7)));
+      for (int i = 0; i < 6000; i++) {
+        doubts.follow(message('I', START, ByteBuffer.allocate(4).putInt(8 + i / 2)));
+      }
+      doubts.follow(message('E', START, ByteBuffer.allocate(0)));
+      assertThat(isDoubted(7, 12_080 + more)).isEqualTo(more > 0);
+    }
+  }
+
+  @Test
+  void aTransactionThatBeganBeforeTheStreamIsDoubted() {
     block(7, START - 1);
     block(7, START + 1);
     assertThat(isDoubted(7, PLAIN)).isTrue();
