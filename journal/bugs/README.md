@@ -116,6 +116,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A promoted head took a parent's `NOT NULL` and unique index for its children's](a-promoted-head-took-a-parents-constraints-for-its-childrens.md) |
 | Lost data | [A promotion and `resync --all` ended cut-offs unasked](a-promotion-or-resync-ended-cutoffs-unasked.md) |
 | Lost data | [A promotion ignored the queues on existing servers](promotion-ignored-the-queues-on-existing-servers.md) |
+| Lost data | [A promotion lacked a `GRANT` or `REVOKE` on something that was locked](a-revoke-beside-a-lock-was-not-reported.md) |
 | Lost data | [A promotion lacked a view whose table had been renamed beside a lock](a-rename-beside-a-lock-lost-a-view.md) |
 | Lost data | [A promotion left out a partitioned table unasked](a-promotion-left-out-a-parent-unasked.md) |
 | Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |

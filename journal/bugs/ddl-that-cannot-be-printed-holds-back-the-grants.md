@@ -7,7 +7,7 @@ Open. Lost data.
 **How it showed.** A function is renamed while a table of a view that calls it is locked exclusively, and the source is lost before that lock ends. `promote --source-lost` says that the definitions are out of date,
 lists the view as left out, exits with 1, and gives no grants until it is run again with `--accept-old-grants`. It says and withholds the same if the source is lost before the next reading, at most 5 s after:
 - `ALTER EXTENSION`;
-- a `GRANT` or `COMMENT` on an object that is locked exclusively, or whose table is;
+- a `COMMENT` or change of owner on an object whose table is locked exclusively, or a `GRANT` there in an old snapshot ([others are fixed](a-revoke-beside-a-lock-was-not-reported.md));
 - a rename beside another transaction's DDL, or DDL in a snapshot that has missed other DDL on the same object;
 - a transaction that stayed open, after its DDL, beside more than 256 other DDL commands;
 - a change to an object with over 5 MB of definitions;

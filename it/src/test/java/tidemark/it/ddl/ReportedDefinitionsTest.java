@@ -153,6 +153,35 @@ class ReportedDefinitionsTest {
     }
   }
 
+  /** From 18 on, a grant on the locked table itself waits for the lock. */
+  @Test
+  void privilegesOnWhatIsLockedAreReported() throws SQLException {
+    String schema =
+        """
+        ; CREATE FUNCTION others() RETURNS int8 RETURN (SELECT count(*) FROM other);
+        GRANT SELECT, DELETE ON other, both_ TO pg_monitor; GRANT UPDATE (k) ON other TO pg_monitor
+        """;
+    try (Postgres own = Servers.small(Postgres.Version.V15);
+        WatchedSource source = WatchedSource.on(own, TABLES + schema)) {
+      Follower follower = new Follower(source);
+      try (OpenTransaction locker = OpenTransaction.on(source.database(), "BEGIN; LOCK other")) {
+        source.execute("REVOKE ALL ON FUNCTION others FROM PUBLIC");
+        source.execute("REVOKE DELETE, UPDATE ON ALL TABLES IN SCHEMA public FROM pg_monitor");
+        source.execute("GRANT INSERT (k) ON other, both_ TO pg_checkpoint WITH GRANT OPTION");
+        locker.execute("ALTER TABLE other ADD note text; COMMIT");
+      }
+      follower.assertUpToDate("grants and revocations");
+
+      try (OpenTransaction locker =
+          OpenTransaction.on(
+              source.database(), "BEGIN; LOCK other; COMMENT ON TABLE other IS 'x'")) {
+        source.execute("REVOKE SELECT ON other FROM pg_monitor");
+        locker.execute("COMMIT");
+      }
+      follower.assertUpToDate("a revocation that the lock's holder has missed");
+    }
+  }
+
   @Test
   void printingWaitsForNoLockAndKeepsNone() throws SQLException {
     try (WatchedSource source = WatchedSource.on(server, TABLES)) {

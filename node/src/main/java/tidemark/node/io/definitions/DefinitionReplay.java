@@ -79,6 +79,11 @@ public final class DefinitionReplay {
       return list.equals("statements") && fields.get("stage").asText().equals(stage);
     }
 
+    boolean isPrivilege() {
+      return isStatement("REVOCATION")
+          || (isStatement("GRANT") && fields.get("subject").asText().startsWith("a grant on "));
+    }
+
     Item withSql(String sql) {
       return new Item(list, fields.<ObjectNode>deepCopy().put("sql", sql));
     }
@@ -158,7 +163,10 @@ public final class DefinitionReplay {
       ObjectNode part = DefinitionPrinter.bodyOf(report);
       printed.addAll(owners);
       part.path("busy").forEach(id -> printed.remove(id.asInt()));
-      news = itemsOf(part);
+      news = new ArrayList<>(itemsOf(part));
+      if (part.path("only_privileges").asBoolean() && !report.oldSnapshot()) {
+        printed.addAll(completeFromEarlier(Sets.difference(owners, printed), news));
+      }
     }
     if (unread) {
       noteRename(Sets.difference(owners, printed), printed, news);
@@ -188,6 +196,23 @@ public final class DefinitionReplay {
     Map<Integer, Edit> edits = new HashMap<>();
     wanted.forEach((owner, after) -> edits.put(owner, replace(owner, after, concurrent)));
     return edits;
+  }
+
+  /**
+   * For a report of {@code GRANT} or {@code REVOKE}, which has only the privileges of what is busy.
+   * Adds their other items, where those are up to date, and returns these objects.
+   */
+  private Set<Integer> completeFromEarlier(Set<Integer> busy, List<Item> news) {
+    Set<Integer> known =
+        Sets.difference(busy, unprinted).stream()
+            .filter(owner -> in("names", itemsOf(owner)).findAny().isPresent())
+            .collect(Collectors.toSet());
+    news.removeIf(item -> known.contains(item.owner()) && !item.isPrivilege());
+    known.stream()
+        .flatMap(owner -> itemsOf(owner).stream())
+        .filter(item -> !item.isPrivilege())
+        .forEach(news::add);
+    return known;
   }
 
   /**

@@ -126,6 +126,18 @@ WITH locked AS MATERIALIZED (
   LEFT JOIN pg_depend d ON classid = 'pg_class'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass
     AND deptype IN ('a', 'i')
   LEFT JOIN pg_attribute a ON (attrelid, attnum) = (refobjid, refobjsubid)
+), skipped(oid, word, name, role, acl, letter) AS MATERIALIZED (
+  -- To print privileges takes no lock, so a report has those of what is busy too.
+  SELECT b.oid, found.* FROM busy b,
+    LATERAL (
+      SELECT CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, oid::regclass::text, relowner, relacl,
+        CASE relkind WHEN 'S' THEN 's' ELSE 'r' END
+      FROM pg_class WHERE oid = b.oid
+      UNION ALL
+      SELECT 'ROUTINE', format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)), proowner, proacl, 'f'
+      FROM pg_proc WHERE oid = b.oid
+      OFFSET 0) found
+  WHERE {partial} AND b.oid {chosen}
 ), owned(owner, word, grant_word, name, role, acl, initial) AS (
   SELECT oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)),
     acldefault('n', nspowner)
@@ -135,6 +147,7 @@ WITH locked AS MATERIALIZED (
   FROM rel
   UNION ALL SELECT oid, word, word, name, typowner, typacl, acldefault('T', typowner) FROM typ
   UNION ALL SELECT oid, 'ROUTINE', 'ROUTINE', name, proowner, proacl, acldefault('f', proowner) FROM routine
+  UNION ALL SELECT oid, word, word, name, role, acl, acldefault(letter::"char", role) FROM skipped
 ), shipped(oid, word, name, role, acl, initial) AS (
   -- What comes with PostgreSQL or an extension, and has privileges. Those of information_schema are not recorded.
   SELECT id, word, name, role, acl,
@@ -423,7 +436,10 @@ WITH locked AS MATERIALIZED (
       CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
   FROM (
       SELECT owner, grant_word, name, role, acl, NULL FROM owned WHERE acl IS NOT NULL
-      UNION ALL SELECT oid, 'TABLE', of, relowner, attacl, ' (' || name || ')' FROM col WHERE attacl IS NOT NULL)
+      UNION ALL SELECT oid, 'TABLE', of, relowner, attacl, ' (' || name || ')' FROM col WHERE attacl IS NOT NULL
+      UNION ALL SELECT oid, word, name, role, attacl, format(' (%I)', attname) FROM skipped,
+        LATERAL (SELECT attname, attacl FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped OFFSET 0) columns
+      WHERE word = 'TABLE' AND attacl IS NOT NULL)
       granted(owner, grant_word, name, role, acl, columns),
     aclexplode(acl), nullif(grantor, role) delegate
   WHERE grantee <> role OR columns IS NOT NULL

@@ -209,6 +209,9 @@ BEGIN
         SET LOCAL lock_timeout = '1ms';
         _body := CASE
           WHEN _with_rest THEN {name}.print_definitions_with_rest(_batch) ELSE {name}.print_definitions(_batch) END;
+        IF $2 IN ('GRANT', 'REVOKE') THEN
+          _body := '{"only_privileges": true, ' || substr(_body, 2);
+        END IF;
         IF octet_length(_body) <= {longest_report} THEN
           FOR _query IN SELECT value ->> 'query' FROM json_array_elements(_body::json -> 'statements') LOOP
             CONTINUE WHEN _query IS NULL;
