@@ -213,6 +213,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A declared vector index lost the nearest rows](a-declared-vector-index-lost-the-nearest-rows.md) |
 | Wrong answer | [A deferred constraint left half of a transaction on promoted shards](deferred-constraint-left-half-a-transaction-on-promoted-shards.md) |
 | Wrong answer | [A deferred constraint on a user's type left half of a transaction on promoted shards](deferred-constraint-on-a-users-type-was-left-to-the-shard.md) |
+| Wrong answer | [A deployment in `REPEATABLE READ` showed its new rows with the old function](a-deployment-in-repeatable-read-ran-the-old-function.md) |
 | Wrong answer | [A former function passed on exchanged arguments, or an old default](a-former-function-passed-on-other-arguments.md) |
 | Wrong answer | [A function changed under a new generated column, and its values stayed wrong](a-function-changed-under-a-new-generated-column.md) |
 | Wrong answer | [A function's guard made one statement show half a transfer](a-guard-gave-a-function-its-own-snapshot.md) |

@@ -12,6 +12,6 @@ A snapshot from after the sync did the same to a change that a reading had had b
 **Fix.** If such a snapshot may have missed a change that cannot be done again, and shows other grants, policies, owners or code than the reading, the object counts as not printed (`DefinitionReplay.inConflict`). It then has no readers until the next reading.
 Filtering the report by `has_table_privilege()` was rejected, since nothing shows it a later policy.
 
-**Cost.** That second without readers, also where the transaction made the change itself. It needs other DDL on the same object, or no DDL at all between the sync and the snapshot.
+**Cost.** That second without readers, also where the transaction made the change itself. It needs other DDL on the same object, or [a snapshot from before the installation](a-deployment-in-repeatable-read-ran-the-old-function.md).
 
 **Test.** `OldSnapshotsTest.ddlInAnOldSnapshotDoesNotBringBackARevokedGrant`.

@@ -159,8 +159,10 @@ public final class DefinitionReplay {
     List<Past> concurrent = missedBy(report.snapshot());
     Set<Integer> printed = new HashSet<>();
     List<Item> news = List.of();
+    boolean missesUnknown = mayHaveMissedPruned(report.snapshot());
     if (!report.body().isEmpty()) {
       ObjectNode part = DefinitionPrinter.bodyOf(report);
+      missesUnknown |= part.has("before_installation");
       printed.addAll(owners);
       part.path("busy").forEach(id -> printed.remove(id.asInt()));
       news = new ArrayList<>(itemsOf(part));
@@ -172,10 +174,12 @@ public final class DefinitionReplay {
       noteRename(Sets.difference(owners, printed), printed, news);
     }
     onlyRenamed.keySet().removeAll(printed);
-    printed.removeAll(inConflict(printed, news, report, concurrent));
+    Set<Integer> conflicting = inConflict(printed, news, report, concurrent, missesUnknown);
+    printed.removeAll(conflicting);
     unprinted.removeAll(printed);
     if (unread) {
       unprinted.addAll(Sets.difference(owners, printed));
+      conflicting.forEach(this::withdrawCode);
       if (report.renames() || report.body().isEmpty()) {
         Sets.difference(owners, printed).forEach(this::withdrawCode);
       }
@@ -219,18 +223,19 @@ public final class DefinitionReplay {
    * The objects whose rights or code an old snapshot shows otherwise than the reading does, if it
    * may have missed a change that cannot be done again. Either may be the newer, so they count as
    * not printed.
+   *
+   * @param missesUnknown whether the snapshot may be older than all reports
    */
   private Set<Integer> inConflict(
-      Set<Integer> printed, List<Item> news, Redefined report, List<Past> concurrent) {
+      Set<Integer> printed,
+      List<Item> news,
+      Redefined report,
+      List<Past> concurrent,
+      boolean missesUnknown) {
     TransactionSnapshot snapshot = report.snapshot();
     if (!report.oldSnapshot() || !reading.snapshot().seesMoreThan(snapshot)) {
       return Set.of();
     }
-    // A snapshot that sees no reported transaction may be older than all reports.
-    boolean missesUnknown =
-        mayHaveMissedPruned(snapshot)
-            || byTransaction.keySet().stream()
-                .allMatch(it -> it == snapshot.transaction() || snapshot.missesAny(List.of(it)));
     Map<Integer, List<Item>> after = news.stream().collect(Collectors.groupingBy(Item::owner));
     return printed.stream()
         .filter(

@@ -233,6 +233,10 @@ BEGIN
       _batch_size := greatest(1, cardinality(_batch) / 10); -- One object must not keep the others out.
       CONTINUE;
     END IF;
+    -- What has changed between such a snapshot and the installation has no report.
+    IF _body <> '{}' AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '{name}_end') THEN
+      _body := '{"before_installation": true, ' || substr(_body, 2);
+    END IF;
     PERFORM {name}.announce(
       'Redefined',
       json_build_object(
