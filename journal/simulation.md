@@ -30,7 +30,9 @@ There are two kinds of run, because the pipeline's bugs need dense faults and th
 | Queues | Caps from one byte; a replication factor of one can be lost altogether | Redundant |
 
 A third kind, `RESTORES`, was added later. It has the sites of `CLUSTER`. Its queues are lost, or go back to an image together with all other disks but the
-source's, and its sites begin or cease to wait for closed tables.
+source's, and its sites begin or cease to wait for closed tables. In `SOME_DISKS` any of those disks go back, each to an image of its own, though the queues and ZooKeeper go together.
+Old queues then run for up to 3 s beside copies that are ahead of them, and are replaced. In 1,400 seeds it found [two heads with one epoch](bugs/a-restored-zookeeper-gave-two-heads-one-epoch.md)
+and [a site that went back](bugs/a-lost-resync-let-a-waiting-site-go-back.md). It changes no file, and moves no address.
 
 `REBUILDS` has two or three shards, loads that take up to 16 s, and a source that writes for 48 or 96 s. Shards are lost, also during a resync, moved rows are
 dropped, and loads hang. In `SPARES` one spare copy is filled from the source while its peer is slow, and nothing else fails.

@@ -22,6 +22,7 @@ public sealed interface CopyEvent extends Event {
    * @param current whether it is still {@linkplain CopyAction.MarkCurrent marked as current}
    * @param unwaited the highest LSN that it has had under a gate whose site did not wait for closed
    *     tables, or has been marked with
+   * @param fence the head epoch on its disk
    */
   record Connected(
       String copy,
@@ -30,7 +31,8 @@ public sealed interface CopyEvent extends Event {
       Lsn floor,
       Lsn rebuiltAt,
       boolean current,
-      Lsn unwaited)
+      Lsn unwaited,
+      long fence)
       implements Answer {}
 
   /**

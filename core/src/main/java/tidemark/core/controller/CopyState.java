@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -105,6 +106,9 @@ final class CopyState {
 
   /** The head epoch that it has confirmed in this session. */
   private long fence;
+
+  /** The head epoch that this gate first found on it, and so has not given out itself. */
+  private OptionalLong inheritedFence = OptionalLong.empty();
 
   /** See {@link CopyEvent.Fenced}. */
   private String fencedServer = "";
@@ -222,6 +226,10 @@ final class CopyState {
     return fence;
   }
 
+  long inheritedFence() {
+    return inheritedFence.orElse(0);
+  }
+
   String fencedServer() {
     return fencedServer;
   }
@@ -280,6 +288,7 @@ final class CopyState {
     phase = CopyPhase.FOLLOWING;
     failure = "";
     fence = 0;
+    inheritedFence = OptionalLong.of(inheritedFence.orElse(found.fence()));
     empty = false;
     trusted = false;
     floor = found.floor();

@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import tidemark.core.election.HeadEpoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -229,6 +230,10 @@ final class HeadPublisher {
       start(new HeadAction.Abandon(site.name(), "a spare head commits far faster"), step);
       return;
     }
+    if (site.copies().stream().anyMatch(this::hasEpochFromLostRecord)) {
+      start(new HeadAction.Abandon(site.name(), "a copy has a later epoch than ZooKeeper"), step);
+      return;
+    }
     ActiveHead active = session.orElseThrow();
     boolean awaiting = phase == Phase.AWAITING_OLD_HEAD || phase == Phase.AWAITING_ALL_FENCES;
     if (awaiting && hasOldHeadStopped(step)) {
@@ -254,6 +259,15 @@ final class HeadPublisher {
           .or(() -> active.publish(step))
           .ifPresent(action -> start(action, step));
     }
+  }
+
+  /**
+   * A ZooKeeper that was restored gives out its epochs again. The head that has had such an epoch
+   * would neither be fenced nor stand by, so each session takes the next until it is past them.
+   */
+  private boolean hasEpochFromLostRecord(CopyState copy) {
+    long firstUnused = site.headEpoch() + (site.headEpoch() == session.orElseThrow().token() ? 0 : 1);
+    return copy.inheritedFence() != 0 && HeadEpoch.isAtLeast(copy.inheritedFence(), firstUnused);
   }
 
   private boolean hasOldHeadStopped(Step step) {

@@ -61,6 +61,16 @@ class HeadPublisherTest {
   }
 
   @Test
+  void itGivesUpAnEpochThatACopyHadBeforeZooKeeperWasRestored() {
+    CopyState copy = cluster.site(SITE).copies().get(0);
+    QueueCursors cursors = new QueueCursors(List.of(0L), List.of(0L));
+    copy.connected(
+        new CopyEvent.Connected(copy.name(), at(100), cursors, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 2), 0);
+
+    assertThat(activate(false).actions()).anyMatch(HeadAction.Abandon.class::isInstance);
+  }
+
+  @Test
   void itDoesNotWaitForItsOwnLease() {
     assertThat(activate(false).actions()).anyMatch(HeadAction.class::isInstance);
   }
@@ -72,7 +82,7 @@ class HeadPublisherTest {
     for (CopyState copy : site.copies()) {
       copy.connected(
           new CopyEvent.Connected(
-              copy.name(), at(100), cursors, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO),
+              copy.name(), at(100), cursors, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 0),
           0);
       copy.isCurrent();
     }
@@ -133,7 +143,7 @@ class HeadPublisherTest {
     QueueCursors cursors = new QueueCursors(List.of(0L), List.of(0L));
     copy.connected(
         new CopyEvent.Connected(
-            copy.name(), at(consistent), cursors, new Lsn(floor), Lsn.ZERO, false, Lsn.ZERO),
+            copy.name(), at(consistent), cursors, new Lsn(floor), Lsn.ZERO, false, Lsn.ZERO, 0),
         0);
     copy.setViews(new ShardViews("", ""));
     assertThat(site.readsCopyWithOtherSchema()).isNotEqualTo(site.hasPublishedViews(copy));

@@ -137,7 +137,7 @@ class RecoveryTargetTest {
 
   private List<Action> connect(long lsn, boolean current) {
     return post(
-        new CopyEvent.Connected(COPY, at(lsn), CURSORS, Lsn.ZERO, Lsn.ZERO, current, Lsn.ZERO));
+        new CopyEvent.Connected(COPY, at(lsn), CURSORS, Lsn.ZERO, Lsn.ZERO, current, Lsn.ZERO, 0));
   }
 
   private void captured(long attempt, long lsn) {

@@ -188,7 +188,7 @@ class SiteStateTest {
     CopyState copy = site.read(0);
     Lsn floor = new Lsn(900);
     copy.connected(
-        new CopyEvent.Connected(copy.name(), at(900), CURSORS, floor, floor, false, Lsn.ZERO), 0);
+        new CopyEvent.Connected(copy.name(), at(900), CURSORS, floor, floor, false, Lsn.ZERO, 0), 0);
     assertThat(site.reports(0).get(0).has(Symptom.FLOOR_UNPUBLISHED)).isTrue();
 
     copy.foundEmpty(false);
@@ -225,7 +225,7 @@ class SiteStateTest {
   private static void connect(CopyState copy, long lsn, long floor) {
     copy.connected(
         new CopyEvent.Connected(
-            copy.name(), at(lsn), CURSORS, new Lsn(floor), Lsn.ZERO, false, Lsn.ZERO),
+            copy.name(), at(lsn), CURSORS, new Lsn(floor), Lsn.ZERO, false, Lsn.ZERO, 0),
         0);
   }
 }

@@ -1,5 +1,7 @@
 package tidemark.core.simulation;
 
+import tidemark.core.log.CorruptException;
+import tidemark.core.ProblemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,6 +59,8 @@ final class Cluster {
   private boolean manifests;
   private long completeBeforeLoss;
   private Optional<Image> image = Optional.empty();
+  private final List<Image> images = new ArrayList<>();
+  private boolean hasOldQueues;
   private boolean witnessesLost;
   private boolean restoredBeforeAResync;
   private Lsn lastResyncedRow = Lsn.ZERO;
@@ -169,6 +173,64 @@ final class Cluster {
                 source.released(),
                 servers,
                 firstCopies().stream().allMatch(CopyServer::isAttached)));
+    if (scenario.kind() == Scenario.Kind.SOME_DISKS) {
+      images.add(image.get());
+    }
+  }
+
+  /**
+   * Each server, and the queues with ZooKeeper, may go back to an image of its own. A copy can then
+   * have frames that the queues lack, and {@code OldQueuesCheck} takes a while to replace those.
+   */
+  void restoreSomeImages() {
+    if (restoredBeforeAResync || hasOldQueues) {
+      return;
+    }
+    Image ofQueues = world.oneOf(images);
+    copies().forEach(trimming::diskReplaced);
+    int percent = world.oneOf(30, 70, 100);
+    for (int server = 0; server < ofQueues.servers().size(); server++) {
+      if (world.percent(percent)) {
+        world.oneOf(images).servers().get(server).run();
+      }
+    }
+    if (world.percent(60)
+        && ofQueues.isComplete()
+        && ofQueues.queues().id() == queues.id()
+        && firstCopies().stream().allMatch(CopyServer::isAttached)) {
+      world.reach(Rare.SOME_DISKS_RESTORED_WITH_THE_QUEUES);
+      stopAll();
+      restoreQueues(ofQueues);
+      startAll();
+      hasOldQueues = true;
+      replaceOldQueuesSoon();
+    }
+  }
+
+  /** A worker may find that the queues do not continue its copy, but only if they are old. */
+  void chainBroke(ProblemException failure) {
+    if (!hasOldQueues || !(failure instanceof CorruptException || failure.getMessage().contains("do not form a chain"))) {
+      throw failure;
+    }
+    applyHosts().forEach(host -> restartNode(host, 500));
+  }
+
+  private void replaceOldQueuesSoon() {
+    world.after(
+        world.between(100, 3000),
+        () -> {
+          if (hasOldQueues) {
+            loseQueuesIfCopiesAreBuilt();
+            replaceOldQueuesSoon();
+          }
+        });
+  }
+
+  private void restoreQueues(Image from) {
+    queues = from.queues().image();
+    restoredBeforeAResync = !from.zooKeeper().resyncedThrough.covers(lastResyncedRow);
+    zooKeeper = from.zooKeeper().image();
+    source.setBack(from.released());
   }
 
   /** The slot goes back too. Otherwise the product makes new queues, as {@link #loseQueues}. */
@@ -176,10 +238,7 @@ final class Cluster {
     if (image.filter(Image::isComplete).isPresent()) {
       world.reach(Rare.ALL_DISKS_RESTORED);
       stopAll();
-      queues = image.get().queues().image();
-      restoredBeforeAResync = !image.get().zooKeeper().resyncedThrough.covers(lastResyncedRow);
-      zooKeeper = image.get().zooKeeper().image();
-      source.setBack(image.get().released());
+      restoreQueues(image.get());
       image.get().servers().forEach(Runnable::run);
       copies().forEach(trimming::diskReplaced);
       startAll();
@@ -205,7 +264,7 @@ final class Cluster {
    * If a first copy were lost too, the product would repeat the initial sync, which is not here.
    */
   boolean areQueuesAboutToBeReplaced() {
-    return restoredBeforeAResync;
+    return restoredBeforeAResync || hasOldQueues;
   }
 
   /** As {@code ResyncRecord.end}. */
@@ -247,6 +306,7 @@ final class Cluster {
     zooKeeper = new ZooKeeper(world, zooKeeperHost);
     zooKeeper.resyncedThrough = queues.madeAt();
     restoredBeforeAResync = false;
+    hasOldQueues = false;
   }
 
   private void startAll() {

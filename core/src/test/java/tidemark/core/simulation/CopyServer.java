@@ -186,6 +186,8 @@ final class CopyServer extends Server {
           new ChannelProgress(old.applied(), old.ordinal(), old.digest(), old.resolved(), cursor);
       progress.put(channel, new ProgressRow(0, 0, next));
     }
+    TimedLsn whole = stage().catalogAt(consistent().lsn()).catalog().lastWhole(consistent());
+    lsns.put(Column.UNWAITED, new TimedLsn(unwaited().max(whole.lsn()), 0));
     numbers.clear();
     numbers.put(Column.QUEUES, cluster.queues().id());
     sync();
@@ -301,6 +303,10 @@ final class CopyServer extends Server {
     fencedSince = starts();
     sync();
     revision++;
+    return number(Column.FENCE);
+  }
+
+  long storedFence() {
     return number(Column.FENCE);
   }
 

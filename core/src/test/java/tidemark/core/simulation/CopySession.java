@@ -102,7 +102,7 @@ final class CopySession {
                   copy.floor(),
                   copy.rebuiltAt(),
                   copy.isMarkedCurrent(),
-                  copy.unwaited()));
+                  copy.unwaited(), copy.storedFence()));
         });
   }
 

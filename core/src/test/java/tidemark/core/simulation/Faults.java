@@ -23,7 +23,11 @@ final class Faults {
       all.addAll(sequences());
     }
     int percent = isCluster ? world.oneOf(12, 30) : 50;
-    if (cluster.scenario().kind().restores()) {
+    if (cluster.scenario().kind() == Scenario.Kind.SOME_DISKS) {
+      kinds.add(this::restoreSomeDisks);
+      all.stream().filter(kind -> world.percent(5)).forEach(kinds::add);
+      meanGapMillis = 2000;
+    } else if (cluster.scenario().kind().restores()) {
       restores().stream().filter(kind -> world.percent(30)).forEach(kinds::add);
       kinds.add(world.oneOf(restores()));
       all.stream().filter(kind -> world.percent(5)).forEach(kinds::add);
@@ -245,6 +249,20 @@ final class Faults {
         () -> {
           trace("restores", "all disks", 0);
           cluster.restoreImage();
+        });
+  }
+
+  /** Takes three images, and restores from those and all earlier ones. */
+  private void restoreSomeDisks() {
+    int millis = world.between(100, 3000);
+    for (int image = 0; image < 3; image++) {
+      world.after(world.between(0, millis - 1), cluster::keepImage);
+    }
+    world.after(
+        millis,
+        () -> {
+          trace("restores", "some disks", 0);
+          cluster.restoreSomeImages();
         });
   }
 

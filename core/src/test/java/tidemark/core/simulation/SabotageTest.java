@@ -69,6 +69,7 @@ class SabotageTest {
         arguments(Sabotage.RESYNC_OUTLIVES_ITS_QUEUES, ClosedTables.class, RESTORES),
         arguments(Sabotage.RESYNC_OUTLIVES_AN_OLD_DISK, ClosedTables.class, RESTORES),
         arguments(Sabotage.ANY_QUEUES_VOUCH, ReadsNeverGoBack.class, RESTORES),
+        arguments(Sabotage.ANY_QUEUES_VOUCH, ReadsNeverGoBack.class, Scenario.Kind.SOME_DISKS),
         arguments(Sabotage.SETTING_PROVES_THE_WAIT, ReadsNeverGoBack.class, RESTORES),
         arguments(Sabotage.STALE_ZOOKEEPER_READS, ReadsNeverGoBack.class, RESTORES));
   }

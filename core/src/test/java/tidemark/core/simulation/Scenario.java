@@ -76,14 +76,16 @@ record Scenario(
     /** The same for {@link #CLUSTER}. */
     CLUSTER_CUTOFFS,
     /** As {@link #PIPELINE}, with inserts that are logged and then wait on the unique index. */
-    KEY_WAITS;
+    KEY_WAITS,
+    /** As {@link #RESTORES}, but any disks go back, each to an image of another time. */
+    SOME_DISKS;
 
     boolean hasCutoffs() {
       return this == CUTOFFS || this == CLUSTER_CUTOFFS;
     }
 
     boolean restores() {
-      return this == RESTORES || this == REQUESTS;
+      return this == RESTORES || this == REQUESTS || this == SOME_DISKS;
     }
 
     boolean isCluster() {
@@ -170,7 +172,7 @@ record Scenario(
       case PIPELINE, SAVEPOINTS, SPARES, CUTOFFS, KEY_WAITS -> NEVER;
       case CLUSTER, CLUSTER_CUTOFFS ->
           world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
-      case RESTORES, REQUESTS, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
+      case RESTORES, REQUESTS, SOME_DISKS, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
   }
 

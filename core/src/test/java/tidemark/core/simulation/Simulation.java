@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import tidemark.core.ProblemException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,11 @@ final class Simulation {
     faults.accept(cluster);
     checkRegularly();
     while (!catchesUp.isDone()) {
-      cluster.world().step();
+      try {
+        cluster.world().step();
+      } catch (ProblemException e) {
+        cluster.chainBroke(e);
+      }
       cluster.sites().forEach(this::checkIfChanged);
     }
   }

@@ -31,6 +31,7 @@ class SimulationTest {
       case PIPELINE -> 8000;
       case CLUSTER -> 2000;
       case RESTORES -> 600;
+      case SOME_DISKS -> 200;
       case SAVEPOINTS -> 1000;
       case KEY_WAITS -> 100;
       case REBUILDS -> 150;
@@ -99,6 +100,13 @@ class SimulationTest {
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     runOrFail(Scenario.Kind.RESTORES, seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {672, 1141})
+  @DisabledIfSystemProperty(named = SEED, matches = ".+")
+  void aSeedThatRestoredOnlySomeDisksKeepsEveryPromise(long seed) {
+    runOrFail(Scenario.Kind.SOME_DISKS, seed);
   }
 
   @ParameterizedTest

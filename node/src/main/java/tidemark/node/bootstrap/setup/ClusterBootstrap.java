@@ -686,7 +686,16 @@ public final class ClusterBootstrap {
 
   /** A copy that is being prepared, and the attempt that may do so. */
   private record Target(Shard shard, Installation installation, Installation.Stored stored) {
+    /**
+     * New queues lack the resyncs of the earlier ones. So another shard may find a table closed at
+     * an LSN that the site has published, and must not open below that.
+     */
     void attach(Setup setup) throws SQLException {
+      Optional<Lsn> consistent = installation.consistent();
+      if (consistent.isPresent()) {
+        TimedLsn reached = new TimedLsn(consistent.get(), 0);
+        installation.raiseUnwaited(new CatalogVersions(installation.session()).lastWhole(reached).lsn());
+      }
       installation.attach(
           stored,
           Json.write(setup),

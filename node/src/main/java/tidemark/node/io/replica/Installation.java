@@ -411,6 +411,13 @@ public final class Installation {
   }
 
   /** How far each of the copy's channels has come. */
+  /** See {@code unwaited_lsn} in {@code install.sql}. */
+  public void raiseUnwaited(Lsn lsn) throws SQLException {
+    session.call(
+        "UPDATE tidemark.consistent SET unwaited_lsn = greatest(unwaited_lsn, ?), writer = greatest(writer, pg_current_xact_id())",
+        lsn.bits());
+  }
+
   public List<ChannelProgress> progress() throws SQLException {
     return session.list(
         "SELECT * FROM tidemark_data.channel WHERE channel >= 0",

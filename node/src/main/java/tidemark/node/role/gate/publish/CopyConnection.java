@@ -221,7 +221,7 @@ public final class CopyConnection {
             session.floor(),
             session.rebuiltAt(),
             session.isCurrent(),
-            session.unwaited()));
+            session.unwaited(), session.storedFence()));
     return session;
   }
 

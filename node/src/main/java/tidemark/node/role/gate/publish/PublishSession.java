@@ -288,9 +288,7 @@ public final class PublishSession {
   }
 
   public void raiseUnwaited(Lsn lsn) throws SQLException {
-    session.call(
-        "UPDATE tidemark.consistent SET unwaited_lsn = greatest(unwaited_lsn, ?), writer = greatest(writer, pg_current_xact_id())",
-        lsn.bits());
+    new Installation(session).raiseUnwaited(lsn);
   }
 
   public Lsn floor() throws SQLException {
@@ -365,6 +363,10 @@ public final class PublishSession {
             gateTerm,
             queues)
         .orElseThrow(() -> new SQLException("the copy now belongs to other queues", "40001"));
+  }
+
+  long storedFence() throws SQLException {
+    return session.number("SELECT fence FROM tidemark_data.shard");
   }
 
   int unreservedConnections() throws SQLException {
