@@ -281,6 +281,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A restore into a database that Tidemark had filled doubled rows](restore-into-a-filled-database-doubles-rows.md) |
 | Wrong answer | [A restore of the source went unnoticed if another commit had the same LSN](restore-with-a-commit-at-the-same-lsn-goes-unnoticed.md) |
 | Wrong answer | [A restore with `--disable-triggers` into a filled replica doubled rows](a-restore-without-triggers-doubles-rows.md) |
+| Wrong answer | [A restored ZooKeeper gave two heads one epoch](a-restored-zookeeper-gave-two-heads-one-epoch.md) |
 | Wrong answer | [A restored database answered with an old state](restored-database-answered-with-an-old-state.md) |
 | Wrong answer | [A restored export computed its materialized views in UTC](an-export-was-restored-in-utc.md) |
 | Wrong answer | [A restored export showed its owner no rows of a table with forced row security](an-export-hid-all-rows-from-its-owner.md) |
@@ -288,6 +289,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A restored source committed below the consistent LSN, and readers saw half of that](restored-source-committed-below-the-consistent-lsn.md) |
 | Wrong answer | [A restored source whose clock was early could commit below the consistent LSN](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) |
 | Wrong answer | [A resume was noted only on a server that stood in for the source](resume-was-noted-only-on-a-stand-in.md) |
+| Wrong answer | [A resync that was lost with the queues let a waiting site go back](a-lost-resync-let-a-waiting-site-go-back.md) |
 | Wrong answer | [A revert could splice two histories into the physical decoder's stream](a-revert-spliced-the-physical-stream.md) |
 | Wrong answer | [A revert spliced two histories into a walsender's stream, under default settings](a-revert-spliced-the-logical-stream.md) |
 | Wrong answer | [A rewrite in an old snapshot left the old values for good](a-rewrite-in-an-old-snapshot-left-the-old-values.md) |

@@ -1,12 +1,12 @@
 package tidemark.core.controller;
 
-import tidemark.core.election.HeadEpoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import tidemark.core.Invariant;
+import tidemark.core.election.HeadEpoch;
 import tidemark.core.log.TimedLsn;
 
 /**
@@ -266,7 +266,8 @@ final class HeadPublisher {
    * would neither be fenced nor stand by, so each session takes the next until it is past them.
    */
   private boolean hasEpochFromLostRecord(CopyState copy) {
-    long firstUnused = site.headEpoch() + (site.headEpoch() == session.orElseThrow().token() ? 0 : 1);
+    long firstUnused =
+        site.headEpoch() + (site.headEpoch() == session.orElseThrow().token() ? 0 : 1);
     return copy.inheritedFence() != 0 && HeadEpoch.isAtLeast(copy.inheritedFence(), firstUnused);
   }
 

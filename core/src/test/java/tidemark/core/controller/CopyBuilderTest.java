@@ -97,7 +97,8 @@ class CopyBuilderTest {
   private void connect(CopyState copy, long frame) {
     QueueCursors cursors = new QueueCursors(List.of(frame), List.of(0L));
     copy.connected(
-        new CopyEvent.Connected(copy.name(), at(100), cursors, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 0),
+        new CopyEvent.Connected(
+            copy.name(), at(100), cursors, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 0),
         now);
   }
 

@@ -41,7 +41,8 @@ class CopyChooserTest {
     for (CopyState copy : site.copies()) {
       probes.put(copy.name(), new CopyHealthProbe(Duration.ZERO, 0));
       copy.connected(
-          new CopyEvent.Connected(copy.name(), at(90), CURSORS, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 0),
+          new CopyEvent.Connected(
+              copy.name(), at(90), CURSORS, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 0),
           0);
       copy.isCurrent();
       copy.setViews(new ShardViews("", ""));

@@ -65,7 +65,9 @@ class HeadPublisherTest {
     CopyState copy = cluster.site(SITE).copies().get(0);
     QueueCursors cursors = new QueueCursors(List.of(0L), List.of(0L));
     copy.connected(
-        new CopyEvent.Connected(copy.name(), at(100), cursors, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 2), 0);
+        new CopyEvent.Connected(
+            copy.name(), at(100), cursors, Lsn.ZERO, Lsn.ZERO, true, Lsn.ZERO, 2),
+        0);
 
     assertThat(activate(false).actions()).anyMatch(HeadAction.Abandon.class::isInstance);
   }

@@ -188,7 +188,8 @@ class SiteStateTest {
     CopyState copy = site.read(0);
     Lsn floor = new Lsn(900);
     copy.connected(
-        new CopyEvent.Connected(copy.name(), at(900), CURSORS, floor, floor, false, Lsn.ZERO, 0), 0);
+        new CopyEvent.Connected(copy.name(), at(900), CURSORS, floor, floor, false, Lsn.ZERO, 0),
+        0);
     assertThat(site.reports(0).get(0).has(Symptom.FLOOR_UNPUBLISHED)).isTrue();
 
     copy.foundEmpty(false);

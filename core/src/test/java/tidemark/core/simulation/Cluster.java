@@ -1,7 +1,5 @@
 package tidemark.core.simulation;
 
-import tidemark.core.log.CorruptException;
-import tidemark.core.ProblemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.NewQueues;
 import tidemark.core.controller.CatalogVersion;
 import tidemark.core.controller.ClusterSpec;
+import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -209,7 +209,9 @@ final class Cluster {
 
   /** A worker may find that the queues do not continue its copy, but only if they are old. */
   void chainBroke(ProblemException failure) {
-    if (!hasOldQueues || !(failure instanceof CorruptException || failure.getMessage().contains("do not form a chain"))) {
+    if (!hasOldQueues
+        || !(failure instanceof CorruptException
+            || failure.getMessage().contains("do not form a chain"))) {
       throw failure;
     }
     applyHosts().forEach(host -> restartNode(host, 500));

@@ -102,7 +102,8 @@ final class CopySession {
                   copy.floor(),
                   copy.rebuiltAt(),
                   copy.isMarkedCurrent(),
-                  copy.unwaited(), copy.storedFence()));
+                  copy.unwaited(),
+                  copy.storedFence()));
         });
   }
 

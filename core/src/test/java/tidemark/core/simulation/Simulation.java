@@ -1,12 +1,12 @@
 package tidemark.core.simulation;
 
-import tidemark.core.ProblemException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import tidemark.core.ProblemException;
 
 /** One run, which follows from its kind and its seed alone. */
 final class Simulation {

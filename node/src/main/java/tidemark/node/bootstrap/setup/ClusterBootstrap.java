@@ -694,7 +694,8 @@ public final class ClusterBootstrap {
       Optional<Lsn> consistent = installation.consistent();
       if (consistent.isPresent()) {
         TimedLsn reached = new TimedLsn(consistent.get(), 0);
-        installation.raiseUnwaited(new CatalogVersions(installation.session()).lastWhole(reached).lsn());
+        installation.raiseUnwaited(
+            new CatalogVersions(installation.session()).lastWhole(reached).lsn());
       }
       installation.attach(
           stored,

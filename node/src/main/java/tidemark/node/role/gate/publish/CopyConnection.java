@@ -221,7 +221,8 @@ public final class CopyConnection {
             session.floor(),
             session.rebuiltAt(),
             session.isCurrent(),
-            session.unwaited(), session.storedFence()));
+            session.unwaited(),
+            session.storedFence()));
     return session;
   }
 
