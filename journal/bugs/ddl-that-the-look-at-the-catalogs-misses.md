@@ -25,6 +25,9 @@ of that time is left. Only the physical WAL has it. [Its decoder closes such tab
 case above while it is at work, also in the backlog of the initial sync, a restart or a failover. It is not at work after it has given up, for DDL in the moment after the slot is made, or for a backlog on a node that [has no stored catalogs](../../docs/wal-catalogs.md#after-a-restart).
 Nor does it mend the 42703 of a closed table's new column, or the cases of lost queues. [The options](../unreported-ddl.md) has what was not built.
 
+Weighed, and not built: from PostgreSQL 16 on, `debug_logical_replication_streaming` should make a walsender send every commit, and a commit record's length shows that it changed a catalog. But it does not show which table.
+`ANALYZE` and the end of a session with temporary tables would look the same, so each would have to close every parent.
+
 **How to avoid it.** Allow the physical decoder. Do not set `event_triggers = off` on the source, and leave Tidemark's triggers enabled `ALWAYS`.
 
 **Test.** `partition_comes_and_goes_unreported` in [it/known-issues](../../it/known-issues), with logical decoding, expected to fail.

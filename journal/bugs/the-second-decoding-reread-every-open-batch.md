@@ -14,4 +14,4 @@ So what was flushed between two answers that came within 0.5 s goes on at once, 
 **Cost.** One more session, and up to 0.1 s of lag. Each silence, as in a long pause of capture, costs one rereading. Over a link with a round trip of 0.2 s or more, every answer counts as late.
 [A revert that takes under 0.5 s](a-revert-can-splice-the-replication-stream.md) passes unnoticed meanwhile.
 
-**Test.** `SplicedStreamTest.rowsThatTheSourceDecodesOtherwiseAreReadAgain`. In the finder's case, commits beside the idle batch now take under 3 s, which is its bound.
+**Test.** `SplicedStreamTest.rowsThatTheSourceDecodesOtherwiseAreReadAgain`. In one run of the finder's case, commits were now 2.5 to 7.6 s late while the batch was written, 0.1 s while it idled, and 0.6 s at its commit, and nothing was spilled. That is as before the second decoding.
