@@ -4,7 +4,7 @@ Fixed. Harm to the source.
 
 **Found by.** An independent test of [the fix that caused it](a-revert-spliced-the-logical-stream.md).
 
-**How it showed.** Under logical decoding, beside an open transaction of 5 million rows, other commits were 10 to 50 s late, also while it idled. The source spilled 12 GB.
+**How it showed.** Under logical decoding, beside an open transaction of 5 million rows, other commits were 10 to 50 s late, also while it idled. The source spilled 12 GB. One idle transaction with one row, and 1 GB of WAL since, made them 2 s late.
 
 **Cause.** Each decoding starts at the slot's `restart_lsn`, which is before the oldest open transaction, and the stream stands still meanwhile. That cost had been recorded, and judged too lightly.
 

@@ -63,7 +63,12 @@ class BacklogTest {
 
       replication.assertSameAfter(WRITES);
       assertThat(replication.run().log()).contains("in 3 sessions").doesNotContain("takes over");
-      eventually(() -> assertThat(source.rows("SELECT" + Sources.OURS)).hasSize(1));
+      // The running walsender's second decoding keeps one copy.
+      String others =
+          "SELECT count(*) - least(1, count(*) FILTER (WHERE slot_name ~ '_second_')) FROM pg_replication_slots";
+      eventually(() -> assertThat(source.value(others)).isEqualTo("1"));
+      replication.run().kill();
+      eventually(() -> assertThat(source.rows("TABLE pg_replication_slots")).hasSize(1));
     }
   }
 
