@@ -285,12 +285,13 @@ class TodaysDefinitionsTest {
 
     checkOneSnapshot(
         bank,
+        0,
         "plain(1), parsed(1), for_values(1), (as_row(1)).n, (coded('ab')).n, (labelled()).n,"
             + " (passed_on(1)).n, by_operator(1), quoted(), (nested()).n");
   }
 
   /** A posting arrives between the statement's own count and those of the calls. */
-  private void checkOneSnapshot(OwnRoles bank, String calls) throws SQLException {
+  private void checkOneSnapshot(OwnRoles bank, int before, String calls) throws SQLException {
     String report = "SELECT concat(counted(1), pg_advisory_lock_shared(7), %s)".formatted(calls);
     CompletableFuture<String> counts;
     try (Connection holder = bank.replica().connect()) {
@@ -302,11 +303,11 @@ class TodaysDefinitionsTest {
       bank.migrate("INSERT INTO postings SELECT count(*) + 1 FROM postings");
     }
     // After a 40001 it is run again.
-    int more = calls.split(", ").length;
+    int digits = calls.split(", ").length + 1;
     softly
         .assertThat(counts.join())
         .as("the counts of %s", calls)
-        .matches("([0-2])\\1{" + more + "}");
+        .isIn(String.valueOf(before).repeat(digits), String.valueOf(before + 1).repeat(digits));
   }
 
   private void checkFunctionThatTakesNoGuard(OwnRoles bank) throws SQLException {
@@ -316,7 +317,7 @@ class TodaysDefinitionsTest {
     expectAtCutoff(bank, "1", "TABLE books");
     afterACutoff(bank, function.formatted(2));
     expectAtCutoff(bank, "55000", "SELECT alone()");
-    checkOneSnapshot(bank, "(alone()).n");
+    checkOneSnapshot(bank, 1, "(alone()).n");
   }
 
   /** The source never had the old rows together with the new aggregate. */
