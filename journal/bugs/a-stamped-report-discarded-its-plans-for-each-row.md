@@ -8,6 +8,9 @@ Fixed. Stall.
 
 **Cause.** Every call ran `DISCARD PLANS`. That was foreseen, and taken for a small cost.
 
-**Fix.** A further call under the same statement's timestamp does not. The exceptions are a routine's statement that is only that call, and text that may have changed the setting in between.
+**Fix.** The one call in a client's own query does so only for its first row.
+A first version skipped it in routines too, unless their text looked like a confirmation. An independent test then got a plan of the present at the cut-off, through `RETURN tidemark.consistent_lsn()`.
+
+**Cost.** A routine's query that makes the call for each row stays that slow. By reading, a client's query still keeps its plans if a routine changes the setting between its rows, and confirms nothing.
 
 **Test.** `TodaysDefinitionsTest.atACutoff`

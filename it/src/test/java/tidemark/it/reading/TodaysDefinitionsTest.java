@@ -372,7 +372,7 @@ class TodaysDefinitionsTest {
     }
   }
 
-  /** A report that asks for the LSN in each row keeps its plans meanwhile. */
+  /** A report that asks for the LSN in each row keeps its plans, and one that returns does not. */
   private void checkStampedRows(OwnRoles bank) {
     afterACutoff(bank, "UPDATE accounts SET euros = 0");
     String plannings =
@@ -383,6 +383,17 @@ class TodaysDefinitionsTest {
         SELECT count(DISTINCT (tidemark.consistent_lsn(), pg_temp.planned())) FROM generate_series(1, 9)
         """;
     expectAtCutoff(bank, "1", plannings);
+    String visits =
+        """
+        COMMIT; BEGIN READ WRITE;
+        CREATE FUNCTION pg_temp.rate() RETURNS int IMMUTABLE RETURN (SELECT euros FROM accounts);
+        CREATE FUNCTION pg_temp.visit(state text) RETURNS pg_lsn LANGUAGE plpgsql
+          AS $$ BEGIN state := set_config('tidemark.as_of', state, false); RETURN tidemark.consistent_lsn(); END $$;
+        CREATE FUNCTION pg_temp.report(state text, asks bool) RETURNS int LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_temp.visit(state); IF asks THEN RETURN pg_temp.rate(); END IF; RETURN 1; END';
+        SELECT concat_ws(' ', pg_temp.report('eod', false), pg_temp.report('', true), pg_temp.report('eod', true))
+        """;
+    expectAtCutoff(bank, "1 0 50", visits);
   }
 
   /** One is for being new, and one for the cursor. */

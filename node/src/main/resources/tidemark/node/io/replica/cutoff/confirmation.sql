@@ -22,7 +22,7 @@ BEGIN
 END $$;
 
 -- For tidemark.consistent_lsn(). Returns its argument. Plans may have been made at the present since the last call, unless
--- both are for rows of one query. The statements of a string or a routine share their timestamp.
+-- both are one call in the client's own query, for two rows. The statements of a string or a routine share their timestamp.
 CREATE FUNCTION tidemark.confirm(lsn int8) RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL UNSAFE AS $$
 DECLARE
   callers text;
@@ -33,7 +33,8 @@ BEGIN
   GET DIAGNOSTICS callers = PG_CONTEXT;
   IF current_setting('tidemark.confirmed', true) IS DISTINCT FROM tidemark.confirmation(lsn)
     OR current_setting('tidemark.confirmed_at', true) IS DISTINCT FROM date_part('epoch', statement_timestamp())::text
-    OR concat(callers, current_query()) COLLATE "C" ~* '\mreset\s|as_of.*as_of|"(select |\w+ := )?tidemark\.consistent_lsn\(\)"' THEN
+    OR callers COLLATE "C" !~ 'tidemark\.consistent_lsn\(\)[^\n]*$'
+    OR current_query() COLLATE "C" ~* '\mreset\s|as_of.*as_of|consistent_lsn.*consistent_lsn' THEN
     PERFORM tidemark.require_no_earlier_cursor();
     PERFORM tidemark.note_confirmation(lsn);
   END IF;
