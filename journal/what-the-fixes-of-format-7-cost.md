@@ -39,4 +39,25 @@ No read was wrong, and one was refused.
 **The source needs about 7% more CPU** in the one run with a quiet host, where the p99 is 1.5 s for 1.2 to 1.3. The lag rises with the host's load, so the medians (4.5 s for 1.2) overstate the product's share by an unknown amount.
 The source is near its limit at this rate, and a few percent show as seconds. The likeliest cause is the second reading of the WAL before each commit is passed on; that was not tried alone.
 
-The longer stop of a switchover was not measured.
+## Under logical decoding
+```sh
+./tidemark bench --source postgres --size 0.2 --rate 5000 --phases lag --warm-up 5 --seconds 15 --set decoding=logical --set-replica max_parallel_workers_per_gather=0 --peers none
+```
+Three runs of each in turn, on 32 idle cores, with the source's default `track_commit_timestamp = off`.
+
+| | `c97154d8` | `52fe9d73` |
+|---|--:|--:|
+| Lag p50, ms | 20 / 15 / 17 | 305 / 314 / 312 |
+| Lag p99, ms | 129 / 26 / 28 | 504 / 511 / 680 |
+| The source's cores | 3.1 / 2.9 / 3.2 | 3.0 / 2.8 / 2.9 |
+
+**Commits show about 0.3 s later,** since they wait for [the second decoding](../docs/decoding.md#the-second-decoding). Both kept up, and no read was wrong or refused. The bank's full rate was not tried with this decoder.
+
+## A switchover
+`seconds_without_writes` of `tidemark switchover --no-verify`, for 500 tables of 100 rows with a `serial` key, no load, and PostgreSQL 15 on the same 32 cores:
+
+| `c97154d8` | `52fe9d73` |
+|--:|--:|
+| 2.85 / 2.97 / 2.74 | 2.99 / 3.03 / 3.18 |
+
+Writes stop about 0.2 s longer. The readers' further guards were not measured.
