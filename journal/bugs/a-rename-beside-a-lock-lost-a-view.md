@@ -13,6 +13,9 @@ The view is made from its last text, in a transaction that gives the relations t
 
 **What was rejected.** Replacing the name in the text: the same word may be an alias or another table's column, and an earlier design had a dozen bugs from that.
 
-**Limits.** The view's owner does the renaming, so it must own the relation, and may create in its schema. Readers of the replica lack the view until the next reading. Other renames [are still open](ddl-that-cannot-be-printed-holds-back-the-grants.md).
+**What went wrong.** An independent test found that the first version could bind the view to the wrong column, with exit code 0. A reading that passes over the locked view has the table's new names beside the view's old text,
+and those were taken for the former ones. Now only an exact reading counts. To fall back on the last exact one would drop what the later ones saw of commands that fire no trigger.
 
-**Test.** `LastRevokeTest.soAreAGrantAndRenamesBesideALongLock`, `ReportedDefinitionsTest.printingWaitsForNoLockAndKeepsNone`
+**Limits.** So this holds only until the next reading, at most 5 s after the rename. The view's owner does the renaming, so it must own the relation, and may create in its schema. Readers of the replica lack the view until the next reading. Other renames [are still open](ddl-that-cannot-be-printed-holds-back-the-grants.md).
+
+**Test.** `LastRevokeTest.soAreRenamesUnderAViewWithALockedTable`, `ReportedDefinitionsTest.printingWaitsForNoLockAndKeepsNone` and `renamesAreNotUndoneFromAReadingThatPassedOverTheView`

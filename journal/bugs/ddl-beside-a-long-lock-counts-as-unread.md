@@ -13,4 +13,4 @@ until it was run again with `--accept-old-grants`. Nothing was granted wrongly.
 
 **Cost.** That of the design.
 
-**Test.** `LastRevokeTest.soAreAGrantAndRenamesBesideALongLock`
+**Test.** `LastRevokeTest.soIsAGrantBesideALongLock`

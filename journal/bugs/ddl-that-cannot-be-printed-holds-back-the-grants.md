@@ -19,7 +19,7 @@ lists the view as left out, exits with 1, and gives no grants until it is run ag
 Publishing no such commit was built as a prototype: `DefinitionFollower.publish` rolled back while the replay lacked DDL. In the case, an insert into an unrelated table was then not published while the lock lasted (15 s),
 and the promotion said and withheld the same as before. It ends at what has been applied, and not at what has been published. To end before the DDL it would have to discard every later commit, for the sake of one view that it lists. So that was not kept.
 
-Making the unprinted object under the former names, and renaming afterwards, [has fixed](a-rename-beside-a-lock-lost-a-view.md) the renames of tables and columns under a plain view of the same owner.
+Making the unprinted object under the former names, and renaming afterwards, [has fixed](a-rename-beside-a-lock-lost-a-view.md) the renames of tables and columns under a plain view of the same owner, but only until a reading passes over the locked view. From then on they count as not printed too.
 Holding the commit in capture instead would stop the queues for as long as the lock lasts, so a lost source would cost more, and not less.
 
 Not tried: former names for routines, types and schemas, or for policies; finding the members that `ALTER EXTENSION` has changed by its locks.

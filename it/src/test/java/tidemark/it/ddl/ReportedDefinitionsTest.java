@@ -153,6 +153,25 @@ class ReportedDefinitionsTest {
     }
   }
 
+  /** Such a reading has the table's new names beside the view's old text. */
+  @Test
+  void renamesAreNotUndoneFromAReadingThatPassedOverTheView() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TABLES)) {
+      DefinitionReader reader = new DefinitionReader(source.session());
+      assertThat(reader.tryRead()).isPresent();
+      try (OpenTransaction unused = OpenTransaction.on(source.database(), "BEGIN; LOCK other")) {
+        source.execute("ALTER TABLE t RENAME k TO former; ALTER TABLE t RENAME b TO k");
+        Follower follower =
+            new Follower(source, new DefinitionReplay(reader.tryRead().orElseThrow()));
+
+        follower.takeReports();
+
+        assertThat(follower.replay().hasAllDdl(List.of())).isFalse();
+        assertThat(follower.replay().body()).doesNotContain("CREATE VIEW");
+      }
+    }
+  }
+
   /** From 18 on, a grant on the locked table itself waits for the lock. */
   @Test
   void privilegesOnWhatIsLockedAreReported() throws SQLException {

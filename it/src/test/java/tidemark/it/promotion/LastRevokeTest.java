@@ -66,10 +66,30 @@ class LastRevokeTest {
     }
   }
 
-  /** No reading is complete while the lock lasts, and no command can print the view. */
+  /** No reading is complete while the lock lasts. */
   @SideBySide
   @Test
-  void soAreAGrantAndRenamesBesideALongLock() throws SQLException {
+  void soIsAGrantBesideALongLock() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA, "CREATE TABLE busy (id serial)")) {
+      replication.catchUp();
+      awaitDefinitions(replication, replication.replica());
+      try (OpenTransaction unused = OpenTransaction.on(replication.source(), "BEGIN; LOCK busy")) {
+        replication.source().execute("GRANT SELECT ON again TO pg_monitor");
+        replication.catchUp();
+        replication.run().kill();
+      }
+      String uri = replication.replica().uri();
+
+      assertThat(promote(replication.cluster(), "--source-lost", "--replica=" + uri).leftOut())
+          .isEmpty();
+      assertThat(refusal(replication.replica(), "SET ROLE pg_monitor; TABLE again")).isEmpty();
+    }
+  }
+
+  /** No command can print the view while the lock lasts. */
+  @SideBySide
+  @Test
+  void soAreRenamesUnderAViewWithALockedTable() throws SQLException {
     String owner = "owner_of_renamed_rates";
     String views =
         """
@@ -80,30 +100,28 @@ class LastRevokeTest {
         GRANT USAGE ON SCHEMA books TO pg_monitor; GRANT SELECT ON books.bids TO pg_monitor; RESET ROLE
         """;
     try (Replication replication = Replication.of(SCHEMA, views.formatted(owner))) {
+      Database source = replication.source();
+      Database replica = replication.replica();
       replication.catchUp();
-      awaitDefinitions(replication, replication.replica());
-      try (OpenTransaction unused = OpenTransaction.on(replication.source(), "BEGIN; LOCK busy")) {
-        replication.source().execute("GRANT SELECT ON again TO pg_monitor");
-        replication
-            .source()
-            .execute(
-                "ALTER TABLE books.rates RENAME TO \"Old rates\"",
-                "SET ROLE %s; CREATE TABLE books.rates (id int PRIMARY KEY, bid int); RESET ROLE"
-                    .formatted(owner),
-                "ALTER TABLE books.\"Old rates\" RENAME bid TO swap",
-                "ALTER TABLE books.\"Old rates\" RENAME ask TO bid",
-                "ALTER TABLE books.\"Old rates\" RENAME swap TO ask");
-        replication.catchUp();
-        replication.run().kill();
-      }
-      String uri = replication.replica().uri();
+      awaitDefinitions(replication, replica);
+      Ddl renames =
+          () -> {
+            try (OpenTransaction unused = OpenTransaction.on(source, "BEGIN; LOCK busy")) {
+              source.execute(
+                  "ALTER TABLE books.rates RENAME TO \"Old rates\"",
+                  "SET ROLE %s; CREATE TABLE books.rates (id int PRIMARY KEY, bid int); RESET ROLE"
+                      .formatted(owner),
+                  "ALTER TABLE books.\"Old rates\" RENAME bid TO swap",
+                  "ALTER TABLE books.\"Old rates\" RENAME ask TO bid",
+                  "ALTER TABLE books.\"Old rates\" RENAME swap TO ask");
+            }
+          };
 
-      assertThat(promote(replication.cluster(), "--source-lost", "--replica=" + uri).leftOut())
+      assertThat(promoteAfter(replication, List.of(replica), renames, replica.uri()).leftOut())
           .isEmpty();
-      assertThat(refusal(replication.replica(), "SET ROLE pg_monitor; TABLE again")).isEmpty();
-      assertThat(refusal(replication.replica(), "SET ROLE pg_monitor; TABLE books.bids")).isEmpty();
-      assertThat(replication.replica().rows("TABLE books.bids")).containsExactly("2");
-      Promotions.assertSameSchema(replication.replica(), replication.source());
+      assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE books.bids")).isEmpty();
+      assertThat(replica.rows("TABLE books.bids")).containsExactly("2");
+      Promotions.assertSameSchema(replica, source);
     }
   }
 

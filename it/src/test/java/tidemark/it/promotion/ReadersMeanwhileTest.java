@@ -26,6 +26,9 @@ class ReadersMeanwhileTest {
       CREATE FUNCTION code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.doubled($1); END';
       CREATE UNIQUE INDEX ON loans (code(id)); COMMENT ON TABLE loans IS 'This comes between the routines and the grants';
       CREATE TYPE grade AS ENUM ('low', 'high'); CREATE DOMAIN percent AS int CHECK (VALUE <= 100); CREATE TYPE mark AS (grade grade, share percent);
+      CREATE FUNCTION plus(int, int) RETURNS int IMMUTABLE STRICT RETURN $1 + $2; CREATE AGGREGATE total(int) (SFUNC = plus, STYPE = int);
+      CREATE FUNCTION charge(loans) RETURNS int STABLE LANGUAGE sql AS 'SELECT $1.rate';
+      CREATE FUNCTION all_loans() RETURNS SETOF loans STABLE LANGUAGE sql AS 'SELECT 3, 4';
       CREATE TYPE unused AS ENUM (); CREATE VIEW grades AS SELECT id, 'low'::grade AS grade FROM loans; GRANT SELECT ON grades TO teller;
       SET ROLE analyst; GRANT SELECT ("home branch") ON cards TO teller; GRANT SELECT ON loans TO teller
       """;
@@ -35,7 +38,7 @@ class ReadersMeanwhileTest {
       BEGIN READ WRITE; CREATE VIEW mine.pins AS SELECT pins(); CREATE VIEW mine.code AS SELECT code(2);
       CREATE TABLE mine.notes (id int CHECK (code(id) > 0), who text DEFAULT caller()); CREATE INDEX ON mine.notes (code(id));
       CREATE TABLE mine.marks AS SELECT ('low', 5)::mark AS mark, 7::percent AS weight; CREATE VIEW mine.lows AS SELECT id FROM grades WHERE grade = 'low';
-      COMMIT
+      CREATE VIEW mine.charges AS SELECT total(charge(l)) FROM all_loans() l; COMMIT
       """;
 
   private static final String LINGER =
@@ -98,6 +101,7 @@ class ReadersMeanwhileTest {
 
   private static void assertOwnObjectsCallTheSourcesRoutines(Database site) {
     assertThat(answer(site, "teller", "TABLE mine.pins")).isEqualTo("1");
+    assertThat(answer(site, "teller", "TABLE mine.charges")).isEqualTo("4");
     assertThat(answer(site, "teller", "INSERT INTO mine.notes VALUES (1) RETURNING who"))
         .isEqualTo("keeper");
     String release =

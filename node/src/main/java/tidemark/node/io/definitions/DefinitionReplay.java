@@ -258,10 +258,11 @@ public final class DefinitionReplay {
 
   /**
    * A command that renames does nothing else. So if a report shows one rename, the objects that it
-   * could not print have only had that name in their text.
+   * could not print have only had that name in their text. Only an exact reading is sure to have a
+   * view's text and its relations' names from one moment.
    */
   private void noteRename(Set<Integer> skipped, Set<Integer> printed, List<Item> news) {
-    if (skipped.isEmpty()) {
+    if (skipped.isEmpty() || !reading.isExact()) {
       return;
     }
     Map<Integer, List<Item>> after = news.stream().collect(Collectors.groupingBy(Item::owner));

@@ -16,8 +16,11 @@ BEGIN
     WHEN 'e' THEN true
     WHEN 'd' THEN tidemark_data.is_same_shape(a.typbasetype, b.typbasetype) AND a.typtypmod = b.typtypmod
     WHEN 'c' THEN NOT EXISTS (
-      SELECT FROM (SELECT * FROM pg_attribute WHERE attrelid = a.typrelid AND attnum > 0) x
-        FULL JOIN (SELECT * FROM pg_attribute WHERE attrelid = b.typrelid AND attnum > 0) y USING (attnum, attname, atttypmod)
+      WITH listed AS (
+        SELECT *, row_number() OVER (PARTITION BY attrelid ORDER BY attnum) AS place FROM pg_attribute
+        WHERE attrelid IN (a.typrelid, b.typrelid) AND attnum > 0 AND NOT attisdropped)
+      SELECT FROM (SELECT * FROM listed WHERE attrelid = a.typrelid) x
+        FULL JOIN (SELECT * FROM listed WHERE attrelid = b.typrelid) y USING (place, attname, atttypmod)
       WHERE NOT tidemark_data.is_same_shape(x.atttypid, y.atttypid))
     ELSE a.typelem >= 16384 AND tidemark_data.is_same_shape(a.typelem, b.typelem) END IS TRUE;
 END $$;
@@ -175,7 +178,11 @@ BEGIN
     query := CASE WHEN is_current OR NOT tidemark_data.may_run_as_tidemark(former.oid)
       THEN tidemark_data.forwarding_query(former.oid, successor) END;
     UPDATE pg_proc old
-    SET prosqlbody = NULL, prosecdef = false, proleakproof = false, proconfig = NULL, proisstrict = false,
+    SET prosqlbody = NULL, prosecdef = false, proleakproof = false, proconfig = NULL,
+      -- An aggregate treats nulls and its first value by whether its functions are strict.
+      proisstrict = proisstrict AND query IS NOT NULL AND EXISTS (
+        SELECT FROM pg_depend JOIN pg_aggregate ON aggfnoid = objid
+        WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_proc'::regclass, former.oid)),
       prolang = (SELECT oid FROM pg_language WHERE lanname = CASE WHEN query IS NULL THEN 'plpgsql' ELSE 'sql' END::name),
       prosrc = coalesce(query, tidemark_data.refusing_body(name)),
       (provolatile, proparallel) = (
