@@ -66,6 +66,8 @@ class UsersObjectsTest {
 
       bank.migrate(table);
       assertThat(bank.as("postgres", "TABLE admins")).isEqualTo("55000");
+      assertThat(bank.as("app", "SELECT name FROM tidemark.not_carried"))
+          .isEqualTo("public.admins");
       bank.migrate("ALTER TABLE admins RENAME TO users; CREATE VIEW admins AS TABLE users");
       assertThat(bank.as("app", "TABLE users")).isEqualTo("app");
       assertThat(bank.as("postgres", "TABLE admins")).isEqualTo("42P01");

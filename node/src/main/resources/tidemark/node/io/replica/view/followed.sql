@@ -36,6 +36,10 @@ SELECT CASE kind WHEN 'TABLE' THEN 'access to table' WHEN 'SCHEMA' THEN 'access 
   problem AS reason
 FROM tidemark_data.followed WHERE problem IS NOT NULL AND kind NOT IN ('EXTENSION', 'TYPE', 'PREREQUISITE')
 UNION ALL
+SELECT 'name', format('%I.%I', schema, name), format('it was that of %I.%I; rename or drop that on the replica', schema, aside)
+FROM tidemark.contested_names c
+WHERE EXISTS (SELECT FROM tidemark_data.followed WHERE kind = 'TABLE' AND wanted ->> 'name' = format('%I.%I', c.schema, c.name))
+UNION ALL
 SELECT 'grants to role', quote_ident(role),
   format('on the source it does not have these members; run on the replica: REVOKE %I FROM %s', role,
     string_agg(quote_ident(member), ', ' ORDER BY member))
