@@ -6,6 +6,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Lost data | [A streamed transaction that is not doubted can lose rows](an-undoubted-streamed-transaction-can-lose-rows.md) |
 | Lost data | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
 | Lost data | [`tidemark_cutoff.create()` lacks a table that is being resynced](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) |
 | Wrong answer | [A change that has no guard shows in a query that reads no table](a-new-label-shows-at-a-cutoff-without-a-guard.md) |

@@ -21,7 +21,7 @@ If the digests differ, or the source has no slot for that, a new walsender [read
 - Rereading each doubted transaction unchecked would end capture's attempt, and with it any resync, at every `TRUNCATE` with a large load.
 - The first savepoint cannot be looked for: one that ends before the first block leaves nothing in the stream.
 
-**What remains, by reading.** A transaction is not doubted if the only change of the catalogs that it commits sends no invalidation, as with a large object, and if both savepoints are rolled back without
+**[What remains](an-undoubted-streamed-transaction-can-lose-rows.md).** A transaction is not doubted if the only change of the catalogs that it commits sends no invalidation, as with a large object, and if both savepoints are rolled back without
 PostgreSQL saying so, although a block was streamed while the second was open.
 
 **Cost.** With `track_commit_timestamp` or in a backlog, a large transaction with DDL, a `TRUNCATE`, a temporary table or a rolled-back savepoint is now decoded twice, on a temporary slot, and later commits wait for that. For 5 million short rows the commit showed after 51 s in place of 0.7 s, in one run on four cores of a machine with a load average of 300.
