@@ -38,6 +38,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A site that is filled again after a promotion stays closed while one of its servers is down](a-retired-server-that-is-down-keeps-its-site-closed.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
 | Stop | [A user's table with the name of a new one holds up a site whose role is no superuser](a-users-table-holds-up-a-plain-roles-site.md) |
+| Stop | [A vacuum of the catalogs between two tries of DDL stops the walsender](a-vacuum-between-two-tries-of-ddl-stops-the-walsender.md) |
 | Stop | [A value that PostgreSQL cannot read in, such as the lowest `interval`, closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
 | Stop | [After the first switchover with an offset, waiting for an earlier LSN times out](waiting-for-an-lsn-from-before-an-offset-times-out.md) |
@@ -73,6 +74,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
 | Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
 | Stall | [Taking back a rolled-back insert reads all alike rows of a keyless table, for each slice](a-rollback-reads-all-alike-rows-for-each-slice.md) |
+| Stall | [Without two spare slots, each large transaction with DDL restarts the resyncs](without-spare-slots-batches-restart-a-resync.md) |
 | Stall | [`VACUUM FULL` and a new column cause a resync, if Tidemark is down for both](vacuum-full-and-a-new-column-in-an-outage-cause-a-resync.md) |
 | Status | [Before a rebuild begins, an ordinary role gets 42501 in place of 40001](a-placeholder-denies-what-the-source-has-granted.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
@@ -615,6 +617,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
 | Stop | [A large row found no room in a heap that was mostly free](a-large-row-found-no-room-in-a-split-heap.md) |
 | Stop | [A large transaction that retried DDL stopped the walsender for good](retried-ddl-stopped-the-walsender.md) |
+| Stop | [A large transaction that retried `RENAME VALUE` stopped the walsender](a-retried-rename-of-a-label-stopped-the-walsender.md) |
 | Stop | [A larger heap left a catalog in the history that no copy had](a-larger-heap-left-a-catalog-that-no-copy-had.md) |
 | Stop | [A late fence from the earlier queues kept a site closed](late-fence-from-earlier-queues-keeps-a-site-closed.md) |
 | Stop | [A long comment killed capture, and large definitions broke a promotion](long-definitions-killed-capture-and-broke-promotion.md) |

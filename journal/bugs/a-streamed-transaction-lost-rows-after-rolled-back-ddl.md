@@ -8,7 +8,7 @@ Fixed. Lost data.
 In a savepoint it then wrote over 4 MB, dropped `postings`, and rolled that back. After the commit the replica had the holds without their postings, for good. Only `verify` saw it.
 
 **Cause.** It is in PostgreSQL, and was inferred from the variants that pass. A walsender keeps the command id with which a rolled-back savepoint deleted a row of the catalogs, here the table's in `pg_publication_rel`.
-Once the drop has set that row's `xmax` again, the old id counts until the walsender comes to the drop's own. In the blocks that it streams before, the table seems unpublished. A decoding at the commit has all the ids, and is right.
+Once the drop has set that row's `xmax` again, the old id counts until the walsender comes to the drop's own. In the blocks that it streams before, the table seems unpublished. A decoding at the commit has all the ids, and is right [unless the catalog was vacuumed meanwhile](a-vacuum-between-two-tries-of-ddl-stops-the-walsender.md).
 
 **Fix.** `StreamDoubts` picks the streamed transactions in which that can have happened: the commit record has room for an invalidation message, a savepoint's rollback was sent, or the transaction began before the stream.
 Such a commit waits until `SecondDecoding` has decoded it again without streaming, now also in a backlog and with `track_commit_timestamp`.

@@ -7,10 +7,10 @@ import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.recovery.Rebuilds.lose;
 
-import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -263,25 +263,35 @@ class OneMachineTest {
       String url =
           "jdbc:postgresql://127.0.0.1:%d/bank?user=reader"
               .formatted(site.heads().get(0).postgres().port());
-      int readers = 0;
+      List<Session> readers = new ArrayList<>();
       try {
-        for (; ; readers++) {
-          Connection reader = pool.own(DriverManager.getConnection(url));
-          new Session(reader).execute("TABLE items");
+        while (true) {
+          Session reader = new Session(pool.own(DriverManager.getConnection(url)));
+          reader.execute("TABLE items");
+          readers.add(reader);
         }
       } catch (SQLException full) {
         assertThat(full.getSQLState()).isEqualTo("53300");
       }
-      assertThat(readers).isBetween(10, 23);
+      assertThat(readers).hasSizeBetween(10, 23);
 
       replication.run().restart();
 
-      // Only a superuser can still connect to the head.
+      // The head is full, so only a session from before can read.
       Database source = replication.source();
       source.execute("UPDATE items SET v = 1");
-      replication.catchUp();
-      assertThat(Replication.contents(replication.replica(), source))
-          .isEqualTo(Replication.contents(source, source));
+      String rows = "SELECT items::text FROM items ORDER BY 1";
+      eventually(
+          () -> {
+            try {
+              assertThat(readers.get(0).texts(rows)).isEqualTo(source.rows(rows));
+            } catch (SQLException e) {
+              if (!"40001".equals(e.getSQLState())) {
+                throw e;
+              }
+              throw new AssertionError(replication.cluster().logTails(), e);
+            }
+          });
       awaitFollowing(replication.cluster());
     }
   }

@@ -23,6 +23,8 @@ class RetriedDdlTest {
       CREATE TABLE postings (id int PRIMARY KEY); CREATE TABLE holds (id int PRIMARY KEY REFERENCES postings);
       CREATE TABLE bulk (id int PRIMARY KEY, day int, note text);
       INSERT INTO bulk SELECT i, NULL, repeat('x', 100) FROM generate_series(1, 30000) i;
+      CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE jobs (id int PRIMARY KEY, state state, note text);
+      INSERT INTO jobs SELECT id, 'done', note FROM bulk;
       CREATE TABLE other (id serial PRIMARY KEY)""";
 
   /** Begins with DDL that fails. The temporary table takes the command id beyond that DDL's. */
@@ -54,7 +56,13 @@ class RetriedDdlTest {
                 Replication::logical)) {
       replication.catchUp();
       thoughItsRowsAreLeftOut(replication);
-      thoughTheWalsenderFails(replication, ddl);
+      thoughTheWalsenderFails(replication, ddl, "UPDATE bulk SET day = 1; " + ddl);
+      String rename = "ALTER TYPE state RENAME VALUE 'done' TO 'settled'";
+      thoughTheWalsenderFails(
+          replication,
+          rename + "; ALTER TABLE jobs ADD CHECK (id < 0)",
+          "CREATE TEMP TABLE wrong ON COMMIT DROP AS SELECT id FROM jobs; UPDATE jobs SET note = note || note WHERE id IN (TABLE wrong); "
+              + rename);
     }
   }
 
@@ -76,11 +84,10 @@ class RetriedDdlTest {
     assertSameAndStreaming(replication);
   }
 
-  private static void thoughTheWalsenderFails(Replication replication, String ddl) {
+  private static void thoughTheWalsenderFails(
+      Replication replication, String failing, String rest) {
     stop(replication);
-    replication
-        .source()
-        .execute(BEGIN.formatted(ddl) + "UPDATE bulk SET day = 1; " + ddl + "; COMMIT");
+    replication.source().execute(BEGIN.formatted(failing) + rest + "; COMMIT");
     replication.run().restart();
     assertSameAndStreaming(replication);
   }

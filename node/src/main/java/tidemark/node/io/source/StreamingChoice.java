@@ -15,15 +15,12 @@ import tidemark.node.base.postgres.Database;
 final class StreamingChoice {
   private static final Logger LOG = LoggerFactory.getLogger(StreamingChoice.class);
 
-  /** The classes of SQLSTATEs that a missing row of the catalogs gives. */
-  private static final String OF_CATALOGS = "(XX|42)...";
-
   private boolean hasFailed;
   private Lsn resumesAt = Lsn.ZERO;
 
   /** Takes the error with which the source has ended a walsender that streamed. */
   synchronized void failed(SQLException error) {
-    if (String.valueOf(error.getSQLState()).matches(OF_CATALOGS)) {
+    if (!Database.isUnavailable(error)) {
       LOG.info(
           "the source has failed to stream its WAL, so it will send that part at each commit: {}",
           Database.firstLine(error));

@@ -1,0 +1,31 @@
+"""Open bugs of transactions with DDL under logical decoding."""
+from cluster import *
+
+
+@expected_to_fail("a-vacuum-between-two-tries-of-ddl-stops-the-walsender", fails_with="the walsender cannot decode it", race=True)
+@case(source={"extra": "autovacuum = off"}, config=LOGICAL + "channels = 4")
+def vacuum_between_two_tries_of_a_rename(rig):
+    """The second try's row of pg_attribute takes the place of the first's."""
+    rig.follow("CREATE TABLE postings (id int PRIMARY KEY, amount int, note text)")
+    vacuum, rename = "VACUUM (INDEX_CLEANUP ON) pg_attribute", "ALTER TABLE postings RENAME amount TO cents"
+    rig.source.sql(vacuum)
+    with contextlib.closing(connect(rig.source.uri, "SELECT")) as app:
+        ask(app, f"BEGIN; SAVEPOINT first; {rename}")
+        ask(app, "ROLLBACK TO first; ALTER TABLE postings SET (fillfactor = 90); INSERT INTO postings VALUES (1, 100, 'new')")
+        rig.source.sql(vacuum)
+        ask(app, f"{rename}; COMMIT")
+
+    def has_arrived():
+        return attempt(rig.replica, "SELECT cents FROM postings") == [(100,)]
+    assert eventually(lambda: has_arrived() or rig.log().count("cache lookup failed") > 1, 240), "the set-up has failed"
+    assert has_arrived(), "the walsender cannot decode it"
+
+
+@expected_to_fail("without-spare-slots-batches-restart-a-resync", fails_with="capture has started again")
+@case(source={"extra": "max_replication_slots = 2"}, config=LOGICAL + "channels = 4")
+def batch_restarts_capture_without_spare_slots(rig):
+    """A job refills a work table with over 4 MB."""
+    rig.follow("CREATE TABLE bulk (id int PRIMARY KEY, note text)")
+    rig.source.sql("TRUNCATE bulk; INSERT INTO bulk SELECT i, repeat('x', 100) FROM generate_series(1, 60000) i")
+    assert eventually(lambda: attempt(rig.replica, "SELECT count(*) FROM bulk") == [(60000,)], 240), "the set-up has failed"
+    assert "read again without streaming" not in rig.log(), "capture has started again"
