@@ -100,6 +100,8 @@ class RetriedDdlTest {
 
   private static void assertSameAndStreaming(Replication replication) {
     Database source = replication.source();
+    replication.catchUp();
+    replication.awaitOpen(); // A renamed label resyncs its tables.
     replication.assertSame();
     eventually(() -> assertThat(source.rows(STREAMING)).hasSize(1));
   }

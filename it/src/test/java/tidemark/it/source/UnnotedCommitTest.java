@@ -1,5 +1,6 @@
 package tidemark.it.source;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.source.Sources.createSource;
 import static tidemark.it.source.Sources.restartAndAwait;
 import static tidemark.it.source.Sources.withoutDataDirectory;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -34,13 +36,17 @@ class UnnotedCommitTest {
   private static final String KEPT = "row-that-is-kept";
   private static final String LOST = "row-that-is-lost";
 
-  /** The proxy stands for a history that the source has lost, with the same LSNs and times. */
+  /**
+   * The proxy stands for a history that the source has lost, with the same LSNs and times. A second
+   * decoding would find it out before the commit goes on, so commit times take its place there.
+   */
   @SideBySide
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void theSourceIsFollowedOnlyIfItHasTheSameRows(boolean isLost, boolean queuesAreGone)
       throws IOException {
-    try (Postgres server = Postgres.start();
+    Map<String, String> settings = Map.of("track_commit_timestamp", isLost ? "on" : "off");
+    try (Postgres server = Postgres.start(settings);
         RewritingProxy proxy = new RewritingProxy(server.port())) {
       Database source = createSource(server, TABLE);
       Database replica = Servers.newDatabase();
@@ -120,7 +126,9 @@ class UnnotedCommitTest {
 
   /** The note of an earlier commit can hold up the look for this one. Then it tries another. */
   private static void killAfterUnnotedCommit(Replication replication, RewritingProxy proxy) {
+    long deadline = System.nanoTime() + Replication.TIMEOUT.toNanos();
     for (int row = 1; ; row++) {
+      assertThat(deadline - System.nanoTime()).as(replication.cluster()::logTails).isPositive();
       CompletableFuture<Boolean> isKilled = new CompletableFuture<>();
       proxy.observe(
           (client, request) -> {
