@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.Heads;
 import tidemark.it.fixture.OpenTransaction;
@@ -281,17 +282,8 @@ class OneMachineTest {
       Database source = replication.source();
       source.execute("UPDATE items SET v = 1");
       String rows = "SELECT items::text FROM items ORDER BY 1";
-      eventually(
-          () -> {
-            try {
-              assertThat(readers.get(0).texts(rows)).isEqualTo(source.rows(rows));
-            } catch (SQLException e) {
-              if (!"40001".equals(e.getSQLState())) {
-                throw e;
-              }
-              throw new AssertionError(replication.cluster().logTails(), e);
-            }
-          });
+      Commands.finish(replication.cluster().command("wait"), 0);
+      assertThat(readers.get(0).texts(rows)).isEqualTo(source.rows(rows));
       awaitFollowing(replication.cluster());
     }
   }

@@ -89,6 +89,10 @@ class RetriedDdlTest {
     stop(replication);
     replication.source().execute(BEGIN.formatted(failing) + rest + "; COMMIT");
     replication.run().restart();
+    if (rest.contains("RENAME VALUE")) { // That resyncs the type's tables.
+      replication.catchUp();
+      replication.awaitOpen();
+    }
     assertSameAndStreaming(replication);
   }
 
@@ -100,8 +104,6 @@ class RetriedDdlTest {
 
   private static void assertSameAndStreaming(Replication replication) {
     Database source = replication.source();
-    replication.catchUp();
-    replication.awaitOpen(); // A renamed label resyncs its tables.
     replication.assertSame();
     eventually(() -> assertThat(source.rows(STREAMING)).hasSize(1));
   }

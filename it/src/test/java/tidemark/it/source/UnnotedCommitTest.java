@@ -42,10 +42,17 @@ class UnnotedCommitTest {
    */
   @SideBySide
   @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void theSourceIsFollowedOnlyIfItHasTheSameRows(boolean isLost, boolean queuesAreGone)
-      throws IOException {
-    Map<String, String> settings = Map.of("track_commit_timestamp", isLost ? "on" : "off");
+  @CsvSource({
+    "false,false,off",
+    "false,true,off",
+    "false,false,on",
+    "false,true,on",
+    "true,false,on",
+    "true,true,on"
+  })
+  void theSourceIsFollowedOnlyIfItHasTheSameRows(
+      boolean isLost, boolean queuesAreGone, String keepsCommitTimes) throws IOException {
+    Map<String, String> settings = Map.of("track_commit_timestamp", keepsCommitTimes);
     try (Postgres server = Postgres.start(settings);
         RewritingProxy proxy = new RewritingProxy(server.port())) {
       Database source = createSource(server, TABLE);
