@@ -38,6 +38,7 @@ Of the ten promises that its last check broke, 21 and 82 were tried here, 12, 22
 | Run | Commit | Outcome |
 |---|---|---|
 | The lighter 230 classes of integration tests, on a busy machine | `85d23732` | Two classes failed and two hung, all through fixes: the probes' tables in an upgrade, a test that read a full head as a superuser, one that forges rows, and a new one |
+| `.ci/run`, for 20 minutes | `bd942038` | `destroy` failed after a switchover, on a table that a fix had added |
 | A record of a cluster, checked independently | `06bcb290` | 35,302 reads on 16 and 18, under half-cut and delayed links, full, old and empty disks, and a restored source. None was wrong. No time was judged |
 | `it/promise-check single --slack 2`, on a busy machine | `06bcb290` | 20,471 reads under 37 faults, none wrong. 12, 13 and 22 broke as listed |
 | `RandomSwitchoverTest`, about 30 seeds on 15 and on 18 | Up to `15cd2f85` | Five bugs, now fixed. It has not run between two releases |
@@ -62,6 +63,8 @@ Most were read independently; the removed cases of fixed bugs were not compared 
   Counts of slots allow the one of the second decoding. The simulation excuses a broken chain while old queues run beside newer copies. The promise check opens the closed table before `idle` if a site waits.
 - The test of [many excluded columns](bugs/excluded-columns-filled-the-heap.md) checks one class's allocations, where a case ran the whole. That of a taken name expects 55000, where its case asked for the administrator's rows.
 - `OneMachineTest.theHeadsReadersLeaveTheWorkersTheirConnections` reads through a session from before, since a full head now refuses superusers too.
-- `UnnotedCommitTest` turns `track_commit_timestamp` on where its proxy forges a row, which the second decoding now finds out. Its loop has an end.
+- `UnnotedCommitTest` turns `track_commit_timestamp` on where its proxy forges a row, which the second decoding now finds out. So a lost history is no longer tried there with the default.
+- `LastRevokeTest`'s rename under a view keeps readings away, so it misses a view that is lost after one. That bug is open, and its case renames a function, not a table.
+- Loops with no end of their own: in `ReadersMeanwhileTest`, `RandomSwitchoverTest` and `DdlBacklogTest`. Two more cases of the group `cutoffs` lack the confirmation, and one of them passes for that reason.
 - **Timing:** `HugeValuesTest` no longer starts beside the heaviest tests, after a timeout at a load average of 400. `ServerTimerTest` follows the product's new floor.
 - Suspects that were left alone, since they did not fail: logs that must have no warning, tests that forbid a handover, timeouts of their own, `OpeningTest`'s wait for any sleeping session, and a stray reconnection in `SplicedStreamTest`.

@@ -8,7 +8,7 @@ BEGIN
     SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace
     WHERE nspname ~ '^tidemark_retired_'
       AND pg_has_role(nspowner, (SELECT nspowner FROM pg_namespace WHERE nspname = 'tidemark'), 'USAGE')
-    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, lsn_offset, unfollowed, source_roles, extra_memberships, replaced_views}'::text[])
+    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent, lsn_offset, unfollowed, source_roles, extra_memberships, replaced_views, displaced}'::text[])
     UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest(
       '{guard, all_clear, database_version_planning, lsn, floor, is_long_transaction, refuse_newer_plan, readable, not_quarantined, refuse_feeding, holds_here,
         incarnation, require_followed, is_exempt, standing, standing_planning, require_standing, roles_of, may_read_through,
@@ -18,7 +18,7 @@ BEGIN
         announce_reader, check_cursors, mark_cursors, refuse_cursor, mark_of, only_chooses_state, confirm, note_confirmation, confirmation,
         require_no_earlier_cursor, require_chosen_state, unguarded_lsns, is_left_to_shards,
         require_planned_routines, routines_planning, routines_version,
-        guarded_below, require_unasked_reader, require_view, refuse_new_definition}'::text[])
+        refuse_contested, guarded_below, require_unasked_reader, require_view, refuse_new_definition}'::text[])
   LOOP
     IF tidemark.users_dependent(kind, target) IS NULL THEN
       PERFORM tidemark.safe_drop(kind, target);
