@@ -38,7 +38,7 @@ Of the ten promises that its last check broke, 21 and 82 were tried here, 12, 22
 | Run | Commit | Outcome |
 |---|---|---|
 | The lighter 230 classes of integration tests, on a busy machine | `85d23732` | Two classes failed and two hung, all through fixes: the probes' tables in an upgrade, a test that read a full head as a superuser, one that forges rows, and a new one |
-| `.ci/run`, for 20 minutes | `bd942038` | `destroy` failed after a switchover, on a table that a fix had added |
+| `.ci/run`, for 20 minutes | `bd942038` | `destroy` failed after a switchover, on a table that a fix had added. A test of TLS counted the second decoding's slot |
 | A record of a cluster, checked independently | `06bcb290` | 35,302 reads on 16 and 18, under half-cut and delayed links, full, old and empty disks, and a restored source. None was wrong. No time was judged |
 | `it/promise-check single --slack 2`, on a busy machine | `06bcb290` | 20,471 reads under 37 faults, none wrong. 12, 13 and 22 broke as listed |
 | `RandomSwitchoverTest`, about 30 seeds on 15 and on 18 | Up to `15cd2f85` | Five bugs, now fixed. It has not run between two releases |

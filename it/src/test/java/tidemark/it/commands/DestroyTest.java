@@ -96,7 +96,7 @@ class DestroyTest {
       second.run().kill();
       String slot =
           source.value(
-              "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()");
+              "SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND NOT temporary");
       source.execute(
           "DROP SCHEMA " + slot + " CASCADE", "ALTER TABLE keyless REPLICA IDENTITY DEFAULT");
       assertThat(destroy(0, bySource, "--slot=tidemark_other")).contains("Nothing to remove");

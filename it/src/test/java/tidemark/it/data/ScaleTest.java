@@ -120,7 +120,9 @@ class ScaleTest {
             () -> {
               source.execute("CHECKPOINT");
               assertThat(
-                      Lsn.parse(source.value("SELECT restart_lsn FROM pg_replication_slots"))
+                      Lsn.parse(
+                              source.value(
+                                  "SELECT restart_lsn FROM pg_replication_slots WHERE NOT temporary"))
                           .covers(written))
                   .isTrue();
             });

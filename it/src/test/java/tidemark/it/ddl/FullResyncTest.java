@@ -51,7 +51,8 @@ class FullResyncTest {
       CREATE VIEW own_narrowed AS SELECT kept FROM narrowed
       """;
 
-  private static final String SLOTS = "SELECT slot_name FROM pg_replication_slots";
+  private static final String SLOTS =
+      "SELECT slot_name FROM pg_replication_slots WHERE slot_name !~ '_second_'";
 
   @SideBySide
   @Test

@@ -243,6 +243,6 @@ class TwoBadDisksTest {
         replication
             .source()
             .value(
-                "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE database = current_database()"));
+                "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE database = current_database() AND NOT temporary"));
   }
 }

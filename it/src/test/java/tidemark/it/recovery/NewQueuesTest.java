@@ -821,7 +821,7 @@ class NewQueuesTest {
                     replication
                         .source()
                         .value(
-                            "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE database = current_database()"
+                            "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE database = current_database() AND NOT temporary"
                                 .formatted(passed)))
                 .isEqualTo("t"));
   }

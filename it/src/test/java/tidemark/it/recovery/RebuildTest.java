@@ -130,7 +130,10 @@ class RebuildTest {
           load.awaitProgress();
         }
         replication.assertSame();
-        assertThat(source.rows("SELECT slot_name FROM pg_replication_slots")).hasSize(1);
+        assertThat(
+                source.rows(
+                    "SELECT slot_name FROM pg_replication_slots WHERE slot_name !~ '_second_'"))
+            .hasSize(1);
       }
     }
   }

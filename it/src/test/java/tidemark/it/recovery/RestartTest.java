@@ -65,7 +65,7 @@ class RestartTest {
               replication
                   .source()
                   .rows(
-                      "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"))
+                      "SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND slot_name !~ '_second_'"))
           .hasSize(1)
           .isEqualTo(
               replication

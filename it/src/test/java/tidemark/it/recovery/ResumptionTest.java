@@ -77,7 +77,8 @@ class ResumptionTest {
         }
         replication.assertSame();
         assertMostRowsWereKept(replication);
-        assertThat(source.rows("SELECT 1 FROM pg_replication_slots")).hasSize(1);
+        assertThat(source.rows("SELECT 1 FROM pg_replication_slots WHERE slot_name !~ '_second_'"))
+            .hasSize(1);
 
         // The other copies are built from these, in pieces too.
         if (copies > 1) {
@@ -154,7 +155,7 @@ class ResumptionTest {
         replication.assertSame();
         assertThat(
                 source.rows(
-                    "SELECT 1 FROM pg_replication_slots WHERE database = current_database()"))
+                    "SELECT 1 FROM pg_replication_slots WHERE database = current_database() AND slot_name !~ '_second_'"))
             .hasSize(1);
       }
     }

@@ -251,7 +251,7 @@ class DatabaseAccessTest {
         assertThat(
                 either.rows(
                     "SELECT ssl FROM pg_stat_ssl JOIN pg_replication_slots ON pid = active_pid"
-                        + " WHERE database = 'either'"))
+                        + " WHERE database = 'either' AND slot_name !~ '_second_'"))
             .as(mode)
             .containsExactly(ENCRYPTED.get(mode));
       }
