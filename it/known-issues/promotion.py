@@ -35,19 +35,21 @@ def lose_source_after(rig, statement, table, known):
     promote(rig, "--source-lost", "--replica", rig.replica.uri)
 
 
-@expected_to_fail("promotion-runs-a-function-whose-name-is-computed", fails_with="ran as a superuser")
+@expected_to_fail("promotion-runs-a-function-whose-name-is-computed", fails_with="ran as Tidemark")
 @case()
 def promotion_runs_a_function_whose_name_is_computed(rig):
-    """A superuser's materialized view reads a child table. Its check calls a superuser's function, which puts the name of an ordinary role's together."""
-    rig.follow("""CREATE ROLE mallory; CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
-          IF current_setting('is_superuser')::bool AND current_user = 'postgres' THEN RAISE LOG 'run as a %', 'superuser'; END IF;
-          RETURN true; END $$;
-        ALTER FUNCTION allowed OWNER TO mallory;
-        CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT public.allo' || 'wed()'; RETURN true; END $$;
-        CREATE TABLE ledgers (id int); CREATE TABLE past (CHECK (wanted())) INHERITS (ledgers);
-        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM ledgers WHERE id > 0""")
-    promote(rig, "--accept=without:the stored rows of materialized view public.total")
-    assert "run as a superuser" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as a superuser"
+    """Tidemark's role on the replica is no superuser. A partition key of its own puts the name of an ordinary role's function together."""
+    rig.replica.sql("""CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain;
+                       CREATE ROLE mallory ROLE plain""")
+    rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
+    rig.follow("""CREATE ROLE mallory; CREATE ROLE plain; GRANT CREATE ON SCHEMA public TO mallory, plain; SET ROLE mallory;
+        CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RAISE LOG 'run as %', current_user; RETURN true; END $$;
+        SET ROLE plain;
+        CREATE FUNCTION kind(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT public.allo' || 'wed()'; RETURN true; END $$;
+        CREATE TABLE loans (id int) PARTITION BY LIST (kind(id)); CREATE TABLE open PARTITION OF loans FOR VALUES IN (true);
+        INSERT INTO loans VALUES (1); RESET ROLE""")
+    promote(rig)
+    assert "run as plain" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as Tidemark's"
 
 
 @expected_to_fail("ddl-that-cannot-be-printed-holds-back-the-grants", fails_with="accept-old-grants")

@@ -38,17 +38,3 @@ def update_from_the_widest_table_fails(rig):
     assert attempt(rig.replica, "WITH w AS MATERIALIZED (SELECT id FROM wide) UPDATE mine SET id = 1 FROM w RETURNING 1") == [(1,)]
     answer = attempt(rig.replica, "UPDATE mine SET id = 1 FROM wide WHERE wide.id = mine.id RETURNING 1")
     assert answer == [(1,)], f"the update gives {answer}"
-
-
-@expected_to_fail("a-promotion-gives-a-contested-name-to-the-sources-table", fails_with="now has the rows of a user of the source")
-@case()
-def promotion_gives_a_contested_name_away(rig):
-    """A function of the replica's administrator finds its own table by name."""
-    rig.follow("CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory")
-    rig.replica.sql("""CREATE TABLE admins AS SELECT 'alice' AS name;
-                       CREATE FUNCTION admins() RETURNS SETOF text LANGUAGE sql AS 'SELECT name FROM public.admins'""")
-    rig.source.sql("SET ROLE mallory; CREATE TABLE admins (name text); INSERT INTO admins VALUES ('mallory')")
-    assert rig.caught_up(120), "the set-up has failed"
-    code, said = rig.command("promote", "--yes", timeout=300)
-    assert code == 0, said
-    assert attempt(rig.replica, "SELECT admins()") != [("mallory",)], "the administrator's list now has the rows of a user of the source"

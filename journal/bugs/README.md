@@ -21,7 +21,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
-| Security | [After a promotion, an ordinary role's table answers under an administrator's name](a-promotion-gives-a-contested-name-to-the-sources-table.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
 | Stop | [A column with `COLLATE "default"` conflicts with another collation on a head](default-collation-conflicts-on-a-head.md) |
 | Stop | [A copy that capture missed on its return needs an operator, if it must be rebuilt before it has caught up](a-copy-that-capture-missed-on-its-return-needs-an-operator.md) |
@@ -535,6 +534,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |
 | Security | [After a promotion, a former view let readers past row security](former-view-bypassed-row-security.md) |
 | Security | [After a promotion, a user's view called a frozen copy of the source's function](a-promotion-froze-the-routines-of-users-views.md) |
+| Security | [After a promotion, an ordinary role's table answered under an administrator's name](a-promotion-gives-a-contested-name-to-the-sources-table.md) |
 | Security | [After a restore, a user's view could be given to the role that reads everything](a-users-view-could-get-the-views-owner.md) |
 | Security | [An `exclude` that matched nothing sent its table to the replica without a word](an-exclude-that-matched-nothing-was-silent.md) |
 | Security | [An early grant on a table opened the schema `public`, which the source had closed](an-early-grant-opened-a-closed-public-schema.md) |
@@ -559,6 +559,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [In a parallel worker, a cut-off gave a dismissed role its access back](a-parallel-worker-gave-a-right-back-at-a-cutoff.md) |
 | Security | [On a single server, a REVOKE on a table that was being renamed was lost](revoke-during-a-rename-was-lost-on-a-single-server.md) |
 | Security | [On the former source, a table's storage had no row security](the-old-sources-storage-had-no-row-security.md) |
+| Security | [Planning a query ran an ordinary role's function as a superuser in a promotion](planning-ran-a-computed-function-in-a-promotion.md) |
 | Security | [Readers of the replica got past the source's row security and column grants](row-security-and-column-grants-were-dropped.md) |
 | Security | [The delegated upgrade trusted any event triggers](the-delegated-upgrade-trusted-any-event-triggers.md) |
 | Security | [The gate ran a user's function on a head, as a superuser](gate-ran-a-users-function-on-a-head.md) |

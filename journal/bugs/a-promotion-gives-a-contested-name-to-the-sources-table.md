@@ -1,15 +1,15 @@
-# After a promotion, an ordinary role's table answers under an administrator's name
+# After a promotion, an ordinary role's table answered under an administrator's name
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** An independent test of [the fix for such names](a-sources-user-can-take-a-name-on-the-replica.md).
 
 **How it showed.** The replica refused the name, since its administrator's table had had it. After a promotion, the administrator's function read the ordinary role's rows under it.
 
-**Cause.** The refusal is in the table's view, which a promotion replaces by the table.
+**Cause.** The refusal is in the table's view, which a promotion replaces by the table. A view of the source's was made under such a name too.
 
-**What was tried.** Nothing. A planned promotion could refuse while `tidemark.contested_names` has a row.
+**Fix.** `ContestedNames`. A planned promotion refuses before it stops the source. After a loss, the step that makes such a table or view fails while the administrator's relation has its `displaced_` name. The rest is promoted, and running the command again makes it.
 
-**How to avoid it.** Before you promote, change the code that uses a name which the status warns of.
+**Cost.** After a loss, that table and its family wait for the operator.
 
-**Test.** `promotion_gives_a_contested_name_away` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `UsersCodeTest.theNameOfAnAdministratorsTableIsNotGivenAway`.

@@ -17,7 +17,7 @@ the same role stop the site. One name cannot serve both.
 **Fix.** It serves neither. If the renamed relation belongs to a role with Tidemark's rights, `tidemark.displaced` notes it. Until it is renamed or dropped, a table under its old name raises 55000, and no view is carried there.
 The table is replicated meanwhile, and the site goes on. `tidemark.not_carried`, and so the status, names it; an independent test found that at first nothing did. A table that a superuser of the source owns answers at once, as before.
 
-**Not covered.** An ordinary role's relation gives way as before. So does a name that a search path finds in an earlier schema first, as on any server. [After a promotion](a-promotion-gives-a-contested-name-to-the-sources-table.md) the source's table answers.
+**Not covered.** An ordinary role's relation gives way as before. So does a name that a search path finds in an earlier schema first, as on any server. [A promotion](a-promotion-gives-a-contested-name-to-the-sources-table.md) keeps the refusal.
 
 **Cost.** An administrator's stand-in for a table that is replicated later has to be dropped before that table answers. Each query of a single server looks at one more empty table.
 

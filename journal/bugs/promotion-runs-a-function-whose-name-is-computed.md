@@ -20,7 +20,9 @@ The operator runs it by hand, after which an index counts as made. A planned pro
 A partition key cannot be left out, so its table is lent to `pg_checkpoint`, a role with next to no rights, for each step (`OwnerRights.lendOpenEndedKeys`; the same test). If its function needs more, the partitions stay plain tables until
 that role is granted it and the command is run again, and a foreign key to such a table is left to the operator. The ways of PL/Perl, PL/Tcl and PL/Python to run a string count too.
 
-**What is left.** A check that PostgreSQL evaluates as it plans a query of the table's parent. Lending every such table would leave out the foreign keys to it. With `plain-role`, no key is lent. And the lesser gaps above.
+[Checks and statistics](planning-ran-a-computed-function-in-a-promotion.md) are no longer evaluated by the planner.
+
+**What is left.** With `plain-role` no key is lent, since Tidemark's role can act as no role without rights. Leaving such a table unpartitioned after a disaster seemed worse, and was not built. And the lesser gaps above.
 
 **How to avoid it.** Let no superuser's table or function call a function that an ordinary role owns, or read such a role's table in those ways. Keep untrusted users out of the replica while it is promoted.
 

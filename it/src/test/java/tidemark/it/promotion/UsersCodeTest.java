@@ -11,6 +11,8 @@ import static tidemark.it.promotion.Promotions.promote;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OldSources;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.SideBySide;
@@ -96,6 +98,8 @@ class UsersCodeTest {
         CREATE TABLE fees (id int CONSTRAINT fair CHECK (wanted())); CREATE TABLE accounts AS SELECT 1 AS id;
         CREATE FUNCTION kind(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.wanted(); END';
         CREATE TABLE loans (id int) PARTITION BY LIST (kind(id)); CREATE TABLE open PARTITION OF loans FOR VALUES IN (true); INSERT INTO loans VALUES (1);
+        CREATE TABLE ledgers (id int); CREATE TABLE past (CHECK (wanted())) INHERITS (ledgers); CREATE STATISTICS spread ON (wanted()), id FROM past;
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM ledgers WHERE id > 0;
         CREATE FUNCTION tidy(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1) -- cheap to execute';
         CREATE TABLE users (mail text); CREATE UNIQUE INDEX tidied ON users (tidy(mail));
         """
@@ -104,10 +108,15 @@ class UsersCodeTest {
           Database replica = replication.replica();
           Promotions.awaitDefinitions(replication, replica);
           assertThat(finish(replication.cluster().command("promote", "--dry-run"), 1))
-              .contains("without:index public.few")
+              .contains("without:index public.few", "without:statistics spread")
               .doesNotContain("tidied");
-          String accept = "--accept=without:the stored rows of materialized view public.words";
-          assertThat(finish(replication.cluster().command("promote", "--yes", accept), 1))
+          String accept = "--accept=without:the stored rows of materialized view public.";
+          assertThat(
+                  finish(
+                      replication
+                          .cluster()
+                          .command("promote", "--yes", accept + "words", accept + "total"),
+                      1))
               .contains("would not equal the source", "without:index public.few", "public.words");
           assertThat(refusal(replication.source(), "INSERT INTO users VALUES ('a')")).isEmpty();
           replication.run().kill();
@@ -116,6 +125,7 @@ class UsersCodeTest {
           PromotionReport report = promote(replication.cluster(), "--source-lost", named);
 
           assertThat(report.text()).contains("public.few", "public.words").doesNotContain("sprung");
+          assertThat(replica.rows("TABLE total")).containsExactly("0");
           assertThat(
                   replica.rows(
                       "SELECT id, relowner::regrole FROM loans JOIN pg_class c ON c.oid = loans.tableoid"))
@@ -124,6 +134,44 @@ class UsersCodeTest {
               "CREATE OR REPLACE FUNCTION allowed() RETURNS bool IMMUTABLE RETURN true", index);
           assertThat(promote(replication.cluster(), "--source-lost", named).text())
               .doesNotContain("public.few");
+        });
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "ALTER TABLE admins RENAME TO users; CREATE VIEW admins AS TABLE users"})
+  void theNameOfAnAdministratorsTableIsNotGivenAway(String change) {
+    onOneServer(
+        "CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory; CREATE TABLE loans (id int PRIMARY KEY)",
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute("CREATE TABLE admins AS SELECT 'alice' AS name");
+          String aside =
+              replica.value("SELECT 'displaced_' || 'admins'::regclass::oid || '_admins'");
+          replication
+              .source()
+              .execute(
+                  "SET ROLE mallory; CREATE TABLE admins AS SELECT 'mallory' AS name; RESET ROLE");
+          replication.catchUp();
+          replication
+              .source()
+              .execute("INSERT INTO loans VALUES (1); SET ROLE mallory", change, "RESET ROLE");
+          replication.catchUp();
+          Promotions.awaitDefinitions(replication, replica);
+
+          assertThat(finish(replication.cluster().command("promote", "--yes"), 1)).contains(aside);
+          assertThat(refusal(replication.source(), "DELETE FROM loans WHERE false")).isEmpty();
+          replication.run().kill();
+          String named = "--replica=" + replica.uri();
+          assertThat(promote(replication.cluster(), "--source-lost", named).text()).contains(aside);
+
+          assertThat(refusal(replica, "TABLE admins")).isIn("55000", "42P01");
+          assertThat(refusal(replica, "INSERT INTO loans VALUES (2)")).isEmpty();
+          replica.execute("ALTER TABLE %s RENAME TO operators".formatted(aside));
+          assertThat(promote(replication.cluster(), "--source-lost", named).leftOut()).isEmpty();
+          replica.execute("SET ROLE mallory; INSERT INTO admins VALUES ('bob'); RESET ROLE");
+          assertThat(replica.rows("TABLE admins")).containsExactlyInAnyOrder("mallory", "bob");
         });
   }
 

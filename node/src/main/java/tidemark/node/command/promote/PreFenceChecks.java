@@ -59,6 +59,7 @@ record PreFenceChecks(ReachableServers.Best best) {
     problems.addAll(new SequenceReader(source.impatientSession()).unreadable());
     Set<Problem> taken = takenNames(tables);
     problems.addAll(taken);
+    problems.addAll(new ConversionCheck(best.primary().session(), tables).contestedNames());
     // Trying the partitions would use those names.
     for (SiteServer shard : taken.isEmpty() ? best.shards() : List.<SiteServer>of()) {
       Session session = shard.session();

@@ -17,7 +17,8 @@ import tidemark.node.command.promote.convert.SourceSettings;
 record StoredSteps(Session session) {
   /** For a session that runs steps. */
   static final String SETTINGS =
-      "SET check_function_bodies = off; SET row_security = on; SET plan_cache_mode = force_generic_plan";
+      "SET check_function_bodies = off; SET row_security = on; SET plan_cache_mode = force_generic_plan"
+          + "; SET constraint_exclusion = off"; // Or the planner would run the code in checks.
 
   /** A step that is not done. */
   record Unfinished(

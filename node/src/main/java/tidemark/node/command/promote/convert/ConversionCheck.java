@@ -24,6 +24,11 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
     return new SourceNames(promotedTables.all(Name.class)).taken(session);
   }
 
+  /** See {@link ContestedNames}. After a disaster such a relation is only left out. */
+  public List<Problem> contestedNames() throws SQLException {
+    return new ContestedNames(session, promotedTables).problems();
+  }
+
   /** The partitioned tables that this copy could not have, for their key or for a row. */
   public List<Problem> misfitPartitions() throws SQLException {
     RowProofs proofs = RowProofs.on(session, promotedTables);

@@ -213,6 +213,7 @@ public final class ConversionPlanner {
         "the owner's right to dump Tidemark's records",
         TableSteps.call("show_records"));
     remains.addLastSteps();
+    new ContestedNames(session, promotedTables).guard(steps);
     ownObjects.note().ifPresent(steps::note);
     reportWhatCannotBe();
     steps.nextStage();
@@ -273,7 +274,9 @@ public final class ConversionPlanner {
       return;
     }
     String sql = withTheRightRole(statement);
-    if (statement.stage() != Stage.REFRESH) {
+    if (plansAString(statement)) {
+      steps.leaveOut(statement.subject(), steps.leaveToOperator(statement.subject()));
+    } else if (statement.stage() != Stage.REFRESH) {
       // No step trusts a collation that an ordinary role owns.
       ConversionPhase phase =
           statement.subject().startsWith("the owner of collation ")
@@ -290,6 +293,13 @@ public final class ConversionPlanner {
       // In their order, since one materialized view may read another.
       relate(steps.add(ConversionPhase.REFRESH, statement.subject(), sql).writes(0), statement);
     }
+  }
+
+  /** PostgreSQL evaluates the expressions of statistics whenever it plans a query of the table. */
+  private boolean plansAString(Statement statement) {
+    return statement.sql().startsWith("CREATE STATISTICS ")
+        && rights.outranksOthers(statement.owner())
+        && queries.isOpenEnded(statement.sql());
   }
 
   private boolean refreshRunsOthersCode(int view) {
