@@ -14,4 +14,4 @@ Fixed. Security.
 
 **Cost.** A refresh reads children that their checks would have excluded. Partitions are pruned as before.
 
-**Test.** `UsersCodeTest.aSuperusersQueryInAStringIsLeftToTheOperator`.
+**Test.** `UsersCodeTest.aRefreshEvaluatesNoCheckOfTheTablesThatItReads`, and `aSuperusersQueryInAStringIsLeftToTheOperator` for statistics. The first needs a planned promotion: after a loss the check stays `NOT VALID`, and the planner ignores it.

@@ -145,7 +145,9 @@ class DdlBacklogTest {
       }
       for (Lsn commit : Stream.of(0, 9, 18).map(List.copyOf(states.keySet())::get).toList()) {
         RewindToLsn inSteps = new RewindToLsn(session, commit);
-        while (inSteps.takeBackSomeChanges(false, 1)) {}
+        for (int step = 0; inSteps.takeBackSomeChanges(false, 1); step++) {
+          assertThat(step).as("steps to %s", commit).isLessThan(1000);
+        }
         inSteps.run(false, false, Map.of());
         assertThat(contents(session)).as("in steps to %s", commit).isEqualTo(states.get(commit));
         session.execute("ROLLBACK TO ahead");

@@ -129,12 +129,13 @@ class RandomSwitchoverTest {
         .isTrue();
     Wait.sleep(Duration.ofMillis(random.nextInt(400)));
     killed.kill();
-    do {
+    for (int run = 0; run == 0 || target.startsReadOnly(); run++) {
+      assertThat(run).as("commands that succeeded without reaching the target").isLessThan(2);
       ChildProcess command = drill.beginSwitchover();
       assertThat(command.awaitExit(TIMEOUT))
           .as(() -> killed.log() + "\n" + command.log() + "\nafter " + schemas)
           .isZero();
-    } while (target.startsReadOnly());
+    }
   }
 
   private static void assertSameDump(List<String> now, List<String> before, RandomSchemas schemas) {

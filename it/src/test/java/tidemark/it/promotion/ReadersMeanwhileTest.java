@@ -2,9 +2,11 @@ package tidemark.it.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.promotion.Drill.answer;
 
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +74,8 @@ class ReadersMeanwhileTest {
 
       ChildProcess command = drill.cluster().command("promote", "--yes");
       Set<String> wrong = new HashSet<>();
-      while (command.isAlive()) {
+      Instant deadline = Instant.now().plus(TIMEOUT);
+      while (command.isAlive() && Instant.now().isBefore(deadline)) {
         expected.forEach(
             (query, due) -> {
               String got = answer(site, "teller", query);

@@ -98,8 +98,7 @@ class UsersCodeTest {
         CREATE TABLE fees (id int CONSTRAINT fair CHECK (wanted())); CREATE TABLE accounts AS SELECT 1 AS id;
         CREATE FUNCTION kind(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.wanted(); END';
         CREATE TABLE loans (id int) PARTITION BY LIST (kind(id)); CREATE TABLE open PARTITION OF loans FOR VALUES IN (true); INSERT INTO loans VALUES (1);
-        CREATE TABLE ledgers (id int); CREATE TABLE past (CHECK (wanted())) INHERITS (ledgers); CREATE STATISTICS spread ON (wanted()), id FROM past;
-        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM ledgers WHERE id > 0;
+        CREATE STATISTICS spread ON (wanted()), id FROM accounts;
         CREATE FUNCTION tidy(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1) -- cheap to execute';
         CREATE TABLE users (mail text); CREATE UNIQUE INDEX tidied ON users (tidy(mail));
         """
@@ -110,13 +109,8 @@ class UsersCodeTest {
           assertThat(finish(replication.cluster().command("promote", "--dry-run"), 1))
               .contains("without:index public.few", "without:statistics spread")
               .doesNotContain("tidied");
-          String accept = "--accept=without:the stored rows of materialized view public.";
-          assertThat(
-                  finish(
-                      replication
-                          .cluster()
-                          .command("promote", "--yes", accept + "words", accept + "total"),
-                      1))
+          String accept = "--accept=without:the stored rows of materialized view public.words";
+          assertThat(finish(replication.cluster().command("promote", "--yes", accept), 1))
               .contains("would not equal the source", "without:index public.few", "public.words");
           assertThat(refusal(replication.source(), "INSERT INTO users VALUES ('a')")).isEmpty();
           replication.run().kill();
@@ -125,7 +119,6 @@ class UsersCodeTest {
           PromotionReport report = promote(replication.cluster(), "--source-lost", named);
 
           assertThat(report.text()).contains("public.few", "public.words").doesNotContain("sprung");
-          assertThat(replica.rows("TABLE total")).containsExactly("0");
           assertThat(
                   replica.rows(
                       "SELECT id, relowner::regrole FROM loans JOIN pg_class c ON c.oid = loans.tableoid"))
@@ -134,6 +127,30 @@ class UsersCodeTest {
               "CREATE OR REPLACE FUNCTION allowed() RETURNS bool IMMUTABLE RETURN true", index);
           assertThat(promote(replication.cluster(), "--source-lost", named).text())
               .doesNotContain("public.few");
+        });
+  }
+
+  @SideBySide
+  @Test
+  void aRefreshEvaluatesNoCheckOfTheTablesThatItReads() {
+    onOneServer(
+        """
+        CREATE ROLE mallory;
+        CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+          IF current_database() = 'replica' AND current_user <> 'mallory' THEN RAISE 'sprung'; END IF;
+          RETURN true;
+        END $$;
+        ALTER FUNCTION allowed OWNER TO mallory;
+        CREATE FUNCTION wanted() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT public.allo' || 'wed()'; RETURN true; END $$;
+        CREATE TABLE ledgers (id int); CREATE TABLE past (CHECK (wanted())) INHERITS (ledgers); INSERT INTO past VALUES (1);
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM ledgers WHERE id > 0
+        """,
+        replication -> {
+          String accept = "--accept=without:the stored rows of materialized view public.total";
+
+          assertThat(promote(replication.cluster(), accept).text()).doesNotContain("sprung");
+
+          assertThat(replication.replica().rows("TABLE total")).containsExactly("1");
         });
   }
 
