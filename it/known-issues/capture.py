@@ -2,16 +2,6 @@
 from cluster import *
 
 
-@expected_to_fail("a-job-that-drops-inactive-slots-takes-tidemarks", fails_with="the job has dropped the slot")
-@case(config='decoding = "physical"')
-def job_that_drops_inactive_slots_takes_tidemarks(rig):
-    """Tidemark is running. Under logical decoding its slot is active, and so safe."""
-    rig.follow()
-    assert eventually(lambda: "the physical decoder takes over" in rig.log(), 150), "the set-up has failed"
-    job = "SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active"
-    assert not eventually(lambda: str(attempt(rig.source, job)).startswith("[('tidemark_"), 60), "the job has dropped the slot"
-
-
 @expected_to_fail("a-row-that-fills-its-page-holds-every-table", fails_with="the site stands still")
 @case()
 def new_table_with_a_full_page_holds_every_table(rig):

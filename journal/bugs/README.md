@@ -26,7 +26,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A copy that capture missed on its return needs an operator, if it must be rebuilt before it has caught up](a-copy-that-capture-missed-on-its-return-needs-an-operator.md) |
 | Stop | [A few readers of a table with many partitions fill the replica's lock table](readers-of-a-parent-fill-the-lock-table.md) |
 | Stop | [A head that outlasts the node and all copies is left behind](head-that-alone-survives-is-left-behind.md) |
-| Stop | [A job that drops inactive slots takes Tidemark's](a-job-that-drops-inactive-slots-takes-tidemarks.md) |
 | Stop | [A prepared transaction on a user's table holds up a head that needs the table's name](locked-table-of-a-user-holds-up-a-head.md) |
 | Stop | [A rebuild from the source starts over if a transaction outlasts both `queue.cap` and its snapshot](rebuild-starts-over-at-the-cap.md) |
 | Stop | [A row that fills its page holds every table](a-row-that-fills-its-page-holds-every-table.md) |
@@ -615,6 +614,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A head kept a wrong password after the password file was put right](a-head-kept-a-password-that-had-been-taken-back.md) |
 | Stop | [A head stayed on the copy that lacked a cut-off](a-head-read-the-copy-that-lacked-a-cutoff.md) |
 | Stop | [A head that loses power soon after it was installed never opened again](head-stays-closed-after-an-early-power-loss.md) |
+| Stop | [A job that drops inactive slots stopped replication](a-job-that-drops-inactive-slots-takes-tidemarks.md) |
 | Stop | [A large migration in one transaction exhausted the heap](large-migration-exhausts-the-heap.md) |
 | Stop | [A large row found no room in a heap that was mostly free](a-large-row-found-no-room-in-a-split-heap.md) |
 | Stop | [A large transaction that retried DDL stopped the walsender for good](retried-ddl-stopped-the-walsender.md) |

@@ -32,7 +32,7 @@ class CheckAndPlanTest {
         UNION ALL SELECT oid::regproc::text FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT evtname FROM pg_event_trigger
         UNION ALL SELECT pubname || ' ' || tablename FROM pg_publication_tables
-        UNION ALL SELECT slot_name FROM pg_replication_slots WHERE database = current_database()) found(name)
+        UNION ALL SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND slot_name !~ '_spare_') found(name)
       ORDER BY 1
       """;
 

@@ -14,7 +14,8 @@ import tidemark.lab.rig.Postgres;
  */
 record BankSource(Postgres server, Bank loaded, Bank busy) implements ScenarioSource {
   /** The rest of a {@code SELECT} from Tidemark's slot. */
-  static final String SLOT = " FROM pg_replication_slots WHERE slot_name NOT LIKE 'bank_truth%'";
+  static final String SLOT =
+      " FROM pg_replication_slots WHERE slot_name NOT LIKE 'bank_truth%' AND NOT temporary";
 
   static BankSource open(Postgres server, ScenarioRequirements needs, long seed) {
     BankLoad load = BankLoad.of(seed, needs.scale.accounts(), BankLoad.Keys.SKEWED, needs.rate);

@@ -131,9 +131,7 @@ public final class ReversedSource {
     isReserved = false;
     if (holder.connection().getMetaData().getDatabaseMajorVersion() >= 17) {
       try (Scope altering = new Scope()) {
-        database
-            .open(altering, "setup", PostgresSource.REPLICATION)
-            .execute("ALTER_REPLICATION_SLOT " + name + " (FAILOVER)");
+        SpareSlot.allowFailover(database.open(altering, "setup", PostgresSource.REPLICATION), name);
       }
     }
   }
