@@ -94,6 +94,7 @@ Start here.
 | [one-way](one-way.md) | What a commit waits for on the source |
 | [receipts](receipts.md) | When a copy may be emptied |
 | [skew-and-clock-steps](skew-and-clock-steps.md) | A skew in time, when the source's clock is stepped |
+| [no-streaming](no-streaming.md) | Why a walsender sends each transaction only at its commit |
 | [silent-rollbacks](silent-rollbacks.md) | Savepoint rollbacks that logical decoding does not report |
 | [who-vouches](who-vouches.md) | Who vouches for queues that have restarted |
 | [definitions-before-opening](definitions-before-opening.md) | How a server proves its definitions before it answers |

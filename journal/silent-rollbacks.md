@@ -1,5 +1,7 @@
 # The source does not report every rollback
 
+[No walsender streams any more](no-streaming.md), so the solution below has been removed.
+
 ## The problem
 A [black-box fault test](experiments/audit/earlier.md#after-the-work-on-speed) killed `run` while a large transaction was inside a savepoint, which was then rolled back.
 18,342 of the rolled-back rows reached the replica and were read there, with no error anywhere. That breaks promise 2 (readers see exactly the source's state), and had been possible ever since large

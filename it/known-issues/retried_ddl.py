@@ -19,13 +19,3 @@ def vacuum_between_two_tries_of_a_rename(rig):
         return attempt(rig.replica, "SELECT cents FROM postings") == [(100,)]
     assert eventually(lambda: has_arrived() or rig.log().count("cache lookup failed") > 1, 240), "the set-up has failed"
     assert has_arrived(), "the walsender cannot decode it"
-
-
-@expected_to_fail("without-spare-slots-batches-restart-a-resync", fails_with="capture has started again")
-@case(source={"extra": "max_replication_slots = 2"}, config=LOGICAL + "channels = 4")
-def batch_restarts_capture_without_spare_slots(rig):
-    """A job refills a work table with over 4 MB."""
-    rig.follow("CREATE TABLE bulk (id int PRIMARY KEY, note text)")
-    rig.source.sql("TRUNCATE bulk; INSERT INTO bulk SELECT i, repeat('x', 100) FROM generate_series(1, 60000) i")
-    assert eventually(lambda: attempt(rig.replica, "SELECT count(*) FROM bulk") == [(60000,)], 240), "the set-up has failed"
-    assert "read again without streaming" not in rig.log(), "capture has started again"

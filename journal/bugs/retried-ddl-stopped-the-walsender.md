@@ -9,9 +9,8 @@ or "pg_attribute catalog is missing 1 attribute(s)" after `SET NOT NULL`. The st
 
 **Cause.** [PostgreSQL misreads its catalogs](a-streamed-transaction-lost-rows-after-rolled-back-ddl.md) when it streams such a transaction, and every new walsender streamed.
 
-**Fix.** After an internal error or a missing object, `StreamingChoice` has the next walsender send transactions only at their commit, up to where the WAL ends by then.
-Once the slot has passed that, a new one streams again. A move of the database is blamed only if the error also comes without streaming.
+**Fix.** [No walsender streams any more](../no-streaming.md). At first only the walsender after such an error did without, up to where the WAL ended by then. That took two new attempts of capture, each of which ended the resyncs.
 
-**Cost.** Two new attempts of capture, each of which ends a resync that is under way. Between them the source spills large transactions to its disk.
+**Cost.** See that page.
 
 **Test.** `RetriedDdlTest`

@@ -66,30 +66,6 @@ public final class PgOutput {
     return event;
   }
 
-  /**
-   * An alternative to {@link #decode} for a caller that follows only the streamed transactions. It
-   * reads no row, and nothing at all of a transaction that is sent at its commit.
-   */
-  public Optional<StreamedMessageInfo> peekStreamed(byte[] message) {
-    int tag = tagOf(message);
-    if (state != State.IN_STREAM && tag != 'S' && tag != 'c' && tag != 'A') {
-      return Optional.empty();
-    } else if ("IUDTR".indexOf(tag) >= 0 || tag == OVERSIZED) {
-      ByteReader in = new ByteReader("a message from the source", message);
-      in.skip(HEADER_BYTES + 1);
-      return Optional.of(new StreamedMessageInfo.Change(context(in)));
-    }
-    WalEvent event = decode(message).orElse(null);
-    if (event instanceof WalEvent.Commit commit) {
-      return Optional.of(new StreamedMessageInfo.Commit(commit.xid()));
-    } else if (event instanceof WalEvent.Abort abort) {
-      return Optional.of(new StreamedMessageInfo.Abort(abort.context()));
-    } else if (event instanceof WalEvent.LogicalMessage logicalMessage) {
-      return Optional.of(new StreamedMessageInfo.Message(logicalMessage));
-    }
-    return tag == 'S' ? Optional.of(new StreamedMessageInfo.Block(xid)) : Optional.empty();
-  }
-
   /** The LSN of the change that a message has. */
   public static Lsn lsnOf(byte[] message) {
     return new Lsn(ByteBuffer.wrap(message).getLong(1));
@@ -109,12 +85,6 @@ public final class PgOutput {
     byte[] message = start.clone();
     message[HEADER_BYTES] = OVERSIZED;
     return message;
-  }
-
-  /** The message by which a walsender would tell of this rollback. */
-  public static byte[] abort(WalEvent.Context context) {
-    ByteBuffer data = ByteBuffer.allocate(9).put((byte) 'A').putInt(context.xid());
-    return asSent(0, data.putInt(context.xid() + context.savepoint()).flip());
   }
 
   /** Whether this is a keepalive that the source wants answered at once. */

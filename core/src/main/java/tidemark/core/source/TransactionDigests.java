@@ -3,21 +3,17 @@ package tidemark.core.source;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import tidemark.core.log.Lsn;
 
 /**
- * Sums up the changes in a walsender's messages, so that a transaction has the same digest whether
- * it was streamed or not. {@code second-decoding.sql} does the same on the source.
+ * Sums up the changes of each transaction in a walsender's messages. {@code second-decoding.sql}
+ * does the same on the source.
  */
 public final class TransactionDigests {
   /** A commit record's two ends and its time, and the sum of its transaction's changes. */
   public record Digest(Lsn begin, Lsn end, long time, long changes) {
-    /** {@code commit} is at the flags of a Commit or Stream Commit message. */
+    /** {@code commit} is at the flags of a Commit message. */
     public static Digest of(ByteBuffer commit, long changes) {
       commit.get();
       return new Digest(
@@ -27,15 +23,9 @@ public final class TransactionDigests {
 
   private final long largestChangeBytes;
   private final MessageDigest sha256;
+  private long sum;
 
-  /** By transaction and savepoint. */
-  private final Map<Integer, NavigableMap<Integer, Long>> streamed = new HashMap<>();
-
-  private boolean inStream;
-  private int streamedXid;
-  private long unstreamed;
-
-  /** A change with more bytes after its tag and transaction id counts for nothing. */
+  /** A change with more bytes after its tag counts for nothing. */
   public TransactionDigests(long largestChangeBytes) {
     this.largestChangeBytes = largestChangeBytes;
     try {
@@ -53,20 +43,9 @@ public final class TransactionDigests {
     }
     ByteBuffer body = ByteBuffer.wrap(message).position(PgOutput.BODY_OFFSET);
     switch (tag) {
-      case 'B' -> unstreamed = 0;
-      case 'S' -> {
-        inStream = true;
-        streamedXid = body.getInt();
-      }
-      case 'E' -> inStream = false;
+      case 'B' -> sum = 0;
       case 'I', 'U', 'D', 'T' -> change(message, body);
-      case 'A' -> abort(body.getInt(), body.getInt());
       case 'C' -> {
-        return Optional.of(Digest.of(body, unstreamed));
-      }
-      case 'c' -> {
-        Map<Integer, Long> sums = streamed.remove(body.getInt());
-        long sum = sums == null ? 0 : sums.values().stream().mapToLong(Long::longValue).sum();
         return Optional.of(Digest.of(body, sum));
       }
       default -> {
@@ -77,28 +56,12 @@ public final class TransactionDigests {
   }
 
   private void change(byte[] message, ByteBuffer body) {
-    int savepoint = inStream ? body.getInt() - streamedXid : 0;
     if (body.remaining() > largestChangeBytes) {
       return;
     }
     sha256.update(message, 1, Long.BYTES); // The LSN, so that the order counts.
     sha256.update((byte) PgOutput.tagOf(message));
     sha256.update(body);
-    long hash = ByteBuffer.wrap(sha256.digest()).getInt();
-    if (inStream) {
-      streamed
-          .computeIfAbsent(streamedXid, unused -> new TreeMap<>())
-          .merge(savepoint, hash, Long::sum);
-    } else {
-      unstreamed += hash;
-    }
-  }
-
-  private void abort(int xid, int subXid) {
-    if (xid == subXid) {
-      streamed.remove(xid);
-    } else if (streamed.containsKey(xid)) {
-      streamed.get(xid).tailMap(subXid - xid).clear();
-    }
+    sum += ByteBuffer.wrap(sha256.digest()).getInt();
   }
 }

@@ -89,7 +89,7 @@ final class Walsender {
       if (subXid == abort.xid()
           ? transaction.streamed
           : transaction.streamedSubXids.contains(subXid)) {
-        // Some rollbacks become known only before the next block (see StreamedSavepoints).
+        // Some rollbacks become known only before the next block.
         boolean isSilent = subXid != abort.xid() && abort.xid() % 2 == 0;
         (isSilent ? transaction.unreported : outbox)
             .add(WalsenderMessages.streamAbort(abort.xid(), subXid));

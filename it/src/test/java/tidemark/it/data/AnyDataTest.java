@@ -66,7 +66,7 @@ class AnyDataTest {
         running.replication().assertSame();
         tellStepwise(running.replication());
         tellBatched(running.replication());
-        tellStreamed(running);
+        tellStreamed(running, pairing);
       }
     }
   }
@@ -123,8 +123,8 @@ class AnyDataTest {
     replication.assertSame();
   }
 
-  /** All the scripts in one transaction, which is staged on the replica before it commits. */
-  private static void tellStreamed(Pairing.Running running) throws SQLException {
+  /** All the scripts in one transaction, which is staged on the replica. A walsender sends it only at its commit. */
+  private static void tellStreamed(Pairing.Running running, Pairing pairing) throws SQLException {
     Replication replication = running.replication();
     try (Connection connection = replication.source().connect();
         Statement open = connection.createStatement()) {
@@ -134,7 +134,9 @@ class AnyDataTest {
       }
       open.execute(BALLAST + "; " + BALLAST);
       replication.assertSame();
-      running.awaitStaged();
+      if (pairing.hasPhysicalDecoder()) {
+        running.awaitStaged();
+      }
       open.execute("COMMIT");
     }
     replication.assertSame();

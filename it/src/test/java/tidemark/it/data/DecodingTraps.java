@@ -22,7 +22,7 @@ import tidemark.lab.rig.Postgres;
 /**
  * The ways in which clients of logical decoding are known to lose or repeat rows; {@code
  * docs/decoding.md} lists them. Rows go to a keyless table, where a repeat shows as one row too
- * many. Version 18 streams every change at once, and 15 streams what {@link #bulk} is in.
+ * many. Version 18 spills every change to its disk at once, and 15 what {@link #bulk} is in.
  */
 final class DecodingTraps {
   private static final String SCHEMA =
@@ -47,11 +47,11 @@ final class DecodingTraps {
   }
 
   static void runAll(Pairing pairing) throws SQLException {
-    Map<String, String> streaming =
+    Map<String, String> spilling =
         pairing.from.major() < 16
-            ? Map.of()
+            ? Map.of("logical_decoding_work_mem", "4MB")
             : Map.of("debug_logical_replication_streaming", "immediate");
-    try (Postgres server = Postgres.start(pairing.from, streaming)) {
+    try (Postgres server = Postgres.start(pairing.from, spilling)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA, "ALTER TABLE tally REPLICA IDENTITY FULL");
       try (Connection connection = source.connect();
@@ -73,8 +73,6 @@ final class DecodingTraps {
           traps.aFailedApplyMovesNoPosition();
           traps.aThrottledReaderOutlastsTheWalsendersTimeout();
           traps.theLastCommitIsNotRepeatedAfterARestart();
-          assertThat(source.value("SELECT sum(stream_txns) > 0 FROM pg_stat_replication_slots"))
-              .isEqualTo("t");
         }
       }
     }
@@ -115,17 +113,14 @@ final class DecodingTraps {
   }
 
   private void aSavepointsRollbackUndoesOnlyItsOwnRows() throws SQLException {
-    slow.execute(
-        "BEGIN; " + tally("kept") + "SAVEPOINT a; " + tally("undone") + "SAVEPOINT b; " + bulk());
-    running.awaitStaged();
+    spill("BEGIN; " + tally("kept") + "SAVEPOINT a; " + tally("undone") + "SAVEPOINT b; ");
     slow.execute("RELEASE b; ROLLBACK TO a; " + tally("kept"));
     slow.execute("SAVEPOINT c; DELETE FROM tally; ROLLBACK TO c; COMMIT");
     assertSame();
   }
 
   private void aStreamThatIsSentAgainArrivesOnce() throws SQLException {
-    slow.execute("BEGIN; " + tally("streamed") + bulk());
-    running.awaitStaged();
+    spill("BEGIN; " + tally("streamed"));
     source.execute("SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots");
     assertSame();
     slow.execute(tally("streamed"));
@@ -133,6 +128,13 @@ final class DecodingTraps {
     slow.execute("COMMIT");
     replication.run().restart();
     assertSame();
+  }
+
+  private void spill(String beginning) throws SQLException {
+    String spilled = "SELECT sum(spill_bytes) FROM pg_stat_replication_slots JOIN pg_replication_slots USING (slot_name) WHERE NOT temporary";
+    long before = Long.parseLong(source.value(spilled));
+    slow.execute(beginning + bulk());
+    eventually(() -> assertThat(Long.parseLong(source.value(spilled))).isGreaterThan(before + 8_000_000));
   }
 
   /** A full disk is no table's fault, so no table is closed for it. */
@@ -157,6 +159,8 @@ final class DecodingTraps {
         "SELECT pid FROM pg_stat_replication WHERE reply_time > timestamptz '%s' + interval '11 s'";
     eventually(() -> assertThat(source.rows(answeredSince.formatted(since))).isNotEmpty());
     assertThat(source.value("SELECT pid FROM pg_stat_replication")).isEqualTo(walsender);
+    // The queues have the first part of that transaction, which is then sent again.
+    source.execute("SELECT pg_terminate_backend(%s)".formatted(walsender));
     onStorageOfTally("ALTER TABLE %s DROP CONSTRAINT picky; DROP FUNCTION public.fill_disk");
     assertSame();
   }

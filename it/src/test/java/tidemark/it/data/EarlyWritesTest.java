@@ -13,11 +13,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -77,16 +75,11 @@ class EarlyWritesTest {
   }
 
   private static void play(Pairing pairing, Play play) throws SQLException {
-    play(pairing, UnaryOperator.identity(), play);
-  }
-
-  private static void play(Pairing pairing, UnaryOperator<LocalCluster.Builder> choices, Play play)
-      throws SQLException {
     try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
 
-      try (Pairing.Running running = pairing.start(source, it -> choices.apply(planned(it)))) {
+      try (Pairing.Running running = pairing.start(source, EarlyWritesTest::planned)) {
         running.replication().catchUp();
         Rig rig = new Rig(running.replication(), running.copies());
         play.on(rig);
@@ -208,17 +201,11 @@ class EarlyWritesTest {
     }
   }
 
-  /**
-   * With "auto", a lost connection is followed by a change of decoder, after which the rows may be
-   * written again.
-   */
   @SideBySide
-  @ParameterizedTest
-  @ValueSource(strings = {"logical", "auto"})
-  void aSavepointTakesBackItsOwnRowsAndANewCaptureNone(String decoding) throws SQLException {
+  @Test
+  void aSavepointTakesBackItsOwnRowsAndANewCaptureNone() throws SQLException {
     play(
         Pairing.NEW_TO_OLD,
-        cluster -> cluster.set("decoding", decoding),
         rig -> {
           Replication replication = rig.replication();
           Database replica = replication.replica();
@@ -244,11 +231,9 @@ class EarlyWritesTest {
             replication.assertSameAfter("INSERT INTO other VALUES (1)");
             open.execute("UPDATE big SET v = v * 2 WHERE k > 20000; COMMIT");
             replication.assertSame();
-            if (decoding.equals("logical")) {
               assertThat(replica.rows(row))
                   .as("a row that was written before the new capture")
                   .isNotEmpty();
-            }
           }
         });
   }

@@ -97,11 +97,11 @@ class BacklogTest {
   void afterAStopInALargeTransactionNoDecoderIsTried() throws SQLException {
     try (Postgres server = Postgres.start();
         Replication replication =
-            Pairing.NEW_TO_OLD.start(create(server), Replication::logical).replication();
+            PhysicalDecodingTest.start(create(server));
         Connection connection = replication.source().connect();
         Statement open = connection.createStatement()) {
       Database source = replication.source();
-      replication.catchUp();
+      PhysicalDecodingTest.awaitPhysical(replication);
       open.execute(
           "BEGIN; INSERT INTO t (v) SELECT repeat('x', 100) FROM generate_series(1, 150000)");
       // The slot passes a quiet source's last commit only once capture has noted where it stands.

@@ -15,7 +15,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
-/** A walsender that starts inside a large savepoint streams its rows, and not its rollback. */
+/** A walsender that starts inside a large savepoint would stream its rows, and not its rollback. */
 class SilentRollbackTest {
   private static final String LARGE =
       "UPDATE t SET v = 'gone', pad = repeat('x', 300) WHERE k BETWEEN 2 AND 30000";
@@ -57,8 +57,7 @@ class SilentRollbackTest {
   }
 
   /**
-   * Capture is held up, so the source's answers tell of a rollback that the stream has yet to come
-   * to. Rows with large values make the walsender spill without any restart.
+   * Rows with large values make the walsender spill without any restart.
    */
   @SideBySide
   @ParameterizedTest

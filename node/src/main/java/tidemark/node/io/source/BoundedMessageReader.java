@@ -43,10 +43,8 @@ final class BoundedMessageReader {
   /** Called after each piece of a large message. */
   private final Runnable progressed;
 
-  /** The transaction that is being sent, and whether it is streamed before its commit. */
+  /** The transaction that is being sent. */
   private int xid;
-
-  private boolean streamed;
 
   /** The commit's time in the last Begin. See {@link CommitTimeCheck} for how it can change. */
   private long announcedTime;
@@ -73,37 +71,32 @@ final class BoundedMessageReader {
   private byte[] readSmall(int length) throws SQLException {
     byte[] message = in.read(length);
     int tag = PgOutput.tagOf(message);
-    if (tag == 'B' || tag == 'S') {
-      streamed = tag == 'S';
+    if (tag == 'B') {
       // A Begin has the commit's LSN and time before the id.
-      xid = ByteBuffer.wrap(message).getInt(PgOutput.BODY_OFFSET + (streamed ? 0 : 16));
-      announcedTime =
-          streamed ? 0 : ByteBuffer.wrap(message).getLong(PgOutput.BODY_OFFSET + Long.BYTES);
+      xid = ByteBuffer.wrap(message).getInt(PgOutput.BODY_OFFSET + 2 * Long.BYTES);
+      announcedTime = ByteBuffer.wrap(message).getLong(PgOutput.BODY_OFFSET + Long.BYTES);
     } else if (tag == 'C'
         && ByteBuffer.wrap(message).getLong(length - Long.BYTES) != announcedTime) {
       throw CommitTimeCheck.spliced(xid);
-    } else if (tag == 'E') {
-      streamed = false;
     }
     return message;
   }
 
   private Optional<byte[]> readLarge(int length) throws SQLException {
     byte[] head = in.read(HEAD_BYTES);
-    int afterXid = PgOutput.BODY_OFFSET + (streamed ? Integer.BYTES : 0);
     if (PgOutput.tagOf(head) == 'M') {
-      return readIfSigned(head, afterXid, length);
+      return readIfSigned(head, length);
     } else if (length <= CopyDataReader.LARGEST_ROW_BYTES) {
       return Optional.of(readRest(head, length));
     }
     OVERSIZED.warn(CopyDataReader.describeTooLarge(length) + " The row's table is being closed.");
     skip(length, Optional.empty());
     // Only a change can be this large, and its table's OID comes first.
-    return Optional.of(PgOutput.oversizedChange(Arrays.copyOf(head, afterXid + Integer.BYTES)));
+    return Optional.of(PgOutput.oversizedChange(Arrays.copyOf(head, PgOutput.BODY_OFFSET + Integer.BYTES)));
   }
 
-  private Optional<byte[]> readIfSigned(byte[] head, int afterXid, int length) throws SQLException {
-    int prefixAt = afterXid + 1 + Long.BYTES; // After the flags and the LSN.
+  private Optional<byte[]> readIfSigned(byte[] head, int length) throws SQLException {
+    int prefixAt = PgOutput.BODY_OFFSET + 1 + Long.BYTES; // After the flags and the LSN.
     String prefix = new String(head, prefixAt, signature.prefixLength(), ISO_8859_1);
     int contentAt = prefixAt + prefix.length() + 1 + Integer.BYTES;
     if (!signature.isClaimedBy(prefix) || head[prefixAt + prefix.length()] != 0) {

@@ -28,10 +28,7 @@ final class ReportScan {
 
   private ReportScan() {}
 
-  /**
-   * Passes on the signed messages of the commits between two LSNs. Those of large transactions that
-   * did not commit there may be among them.
-   */
+  /** Passes on the signed messages of the commits between two LSNs. */
   static void run(Database database, String slot, Lsn from, Lsn to, Consumer<SourceMessage> taker)
       throws IOException, SQLException {
     try (Scope scope = new Scope()) {

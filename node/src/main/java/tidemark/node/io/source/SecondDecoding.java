@@ -6,17 +6,13 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
-import tidemark.core.source.StreamDoubts;
 import tidemark.core.source.TransactionDigests;
 import tidemark.core.source.TransactionDigests.Digest;
 import tidemark.core.source.WalEvent;
@@ -41,16 +37,11 @@ import tidemark.node.io.source.objects.SourceObjects;
  *
  * <p>Each decoding rereads the WAL from the oldest open transaction on. While that is much, only
  * what was flushed in a silence of the source is decoded again ({@link SilenceWatch}).
- *
- * <p>This decoding does not stream. So it also checks the transactions that the walsender may have
- * streamed wrongly ({@link StreamDoubts}), even where nothing else is compared.
  */
 final class SecondDecoding implements MessageStream {
   private static final RateLimitedLog WARNINGS =
       new RateLimitedLog(LoggerFactory.getLogger(SecondDecoding.class));
   private static final String DIGESTS = Sql.load(SecondDecoding.class, "second-decoding.sql");
-
-  private static final String DIFFERS = "a second decoding gives other rows than were streamed";
 
   /** The last slot is left to resyncs, and to the source's other users. */
   private static final String COPY_SLOT =
@@ -86,21 +77,13 @@ final class SecondDecoding implements MessageStream {
 
   /** The {@link BoundedMessageReader} passes on no larger change. */
   private static final long LARGEST_CHANGE_BYTES =
-      CopyDataReader.LARGEST_ROW_BYTES - PgOutput.BODY_OFFSET - Integer.BYTES;
+      CopyDataReader.LARGEST_ROW_BYTES - PgOutput.BODY_OFFSET;
 
   private final Scope scope;
   private final MessageStream walsender;
-  private final SilentRollbackDetector.Opener opener;
+  private final SameServer opener;
   private final String slot;
   private final TransactionDigests digests = new TransactionDigests(LARGEST_CHANGE_BYTES);
-
-  private final StreamDoubts doubts;
-  private final StreamingChoice streaming;
-
-  /** Of the stretch that was last decoded for a doubted commit, by the ends of their records. */
-  private final Map<Lsn, Digest> aroundDoubted = new HashMap<>();
-
-  private Lsn aroundDoubtedEnd = Lsn.ZERO;
 
   /** Of the commits that the source has decoded again, and the walsender has yet to send. */
   private final Queue<Digest> expected = new ArrayDeque<>();
@@ -120,19 +103,14 @@ final class SecondDecoding implements MessageStream {
   private long tookNanos;
 
   /**
-   * @param backlogEnd how far the source had flushed its WAL before the walsender was started;
-   *     {@link Lsn#MAX} if only doubted transactions are to be compared
+   * @param backlogEnd how far the source had flushed its WAL before the walsender was started
    */
   SecondDecoding(
       Scope scope,
       MessageStream walsender,
-      SilentRollbackDetector.Opener opener,
+      SameServer opener,
       String slot,
-      Lsn backlogEnd,
-      StreamDoubts doubts,
-      StreamingChoice streaming) {
-    this.doubts = doubts;
-    this.streaming = streaming;
+      Lsn backlogEnd) {
     this.scope = scope;
     this.walsender = walsender;
     this.opener = opener;
@@ -147,8 +125,7 @@ final class SecondDecoding implements MessageStream {
     if (message.length > 0 && message[0] == 'k') {
       return confirmKeepalive(message);
     }
-    boolean isNeeded = doubts.follow(message) || !unchecked.equals(Lsn.MAX);
-    Optional<Digest> commit = isNeeded ? digests.add(message) : Optional.empty();
+    Optional<Digest> commit = digests.add(message);
     if (commit.isPresent()) {
       confirm(commit.get());
     }
@@ -160,46 +137,8 @@ final class SecondDecoding implements MessageStream {
       pauseUntil(decodedNanos + PAUSE_NANOS);
       decodeAgain(commit.end());
     }
-    if (!commit.begin().covers(unchecked)) {
-      if (doubts.isDoubtedCommit()) {
-        confirmDoubted(commit);
-      }
-    } else if (commit.equals(expected.peek())) {
-      expected.remove();
-    } else if (commit.changes() != 0 || isExpectedUpTo(commit.end())) {
-      // One without changes is sent only if it was streamed.
-      if (doubts.isDoubtedCommit()) {
-        throw streaming.distrust(commit.end(), DIFFERS);
-      }
+    if (commit.begin().covers(unchecked) && !commit.equals(expected.poll())) {
       throw changed(commit.end());
-    }
-  }
-
-  /** Decodes what follows too, since that may have more such commits. */
-  private void confirmDoubted(Digest commit) throws Source.StartAgain, SQLException {
-    if (commit.begin().covers(aroundDoubtedEnd)) {
-      aroundDoubted.clear();
-      close();
-      try {
-        aroundDoubtedEnd =
-            decodeStretch(
-                connect(commit.begin()),
-                commit.begin(),
-                commit.end(),
-                digest -> aroundDoubted.put(digest.end(), digest));
-      } catch (SQLException e) {
-        if (Database.isUnavailable(e)) {
-          throw e;
-        }
-        throw streaming.distrust(
-            commit.end(), "the source cannot decode it a second time: " + Database.firstLine(e));
-      } finally {
-        close();
-      }
-    }
-    Digest again = aroundDoubted.remove(commit.end());
-    if (again == null ? commit.changes() != 0 : !again.equals(commit)) {
-      throw streaming.distrust(commit.end(), DIFFERS);
     }
   }
 
@@ -238,7 +177,7 @@ final class SecondDecoding implements MessageStream {
       if (silences.isEmpty() && SilenceWatch.ask(asked, slot).rereadBytes() > MOST_REREAD_BYTES) {
         silences = Optional.of(new SilenceWatch(scope, opener, slot));
       }
-      decoded = decodeStretch(asked, decoded, sent, expected::add);
+      decoded = decodeStretch(asked, sent);
     } catch (SQLException e) {
       if (Database.isUnavailable(e)) {
         throw e;
@@ -273,13 +212,13 @@ final class SecondDecoding implements MessageStream {
   }
 
   /** Returns where the stretch ends. */
-  private Lsn decodeStretch(Session asked, Lsn from, Lsn sent, Consumer<Digest> taker)
+  private Lsn decodeStretch(Session asked, Lsn sent)
       throws SQLException {
     Lsn flushed = asked.lsn("SELECT pg_current_wal_flush_lsn()::text");
     if (!flushed.covers(sent)) {
       throw changed(sent);
     }
-    Lsn end = flushed.min(new Lsn(from.bits() + LONGEST_STRETCH_BYTES));
+    Lsn end = flushed.min(new Lsn(decoded.bits() + LONGEST_STRETCH_BYTES));
     asked
         .list(
             DIGESTS,
@@ -290,7 +229,7 @@ final class SecondDecoding implements MessageStream {
             copyName(asked),
             end.toString(),
             String.join(",", SourceObjects.publications(slot)))
-        .forEach(taker);
+        .forEach(expected::add);
     return end.max(asked.lsn(POSITION, copyName(asked)));
   }
 

@@ -37,7 +37,7 @@ final class SilenceWatch implements AutoCloseable {
   private long answers;
   private boolean hasEnded;
 
-  SilenceWatch(Scope owner, SilentRollbackDetector.Opener opener, String slot) throws SQLException {
+  SilenceWatch(Scope owner, SameServer opener, String slot) throws SQLException {
     this.owner = owner;
     scope = owner.own(new Scope());
     try {

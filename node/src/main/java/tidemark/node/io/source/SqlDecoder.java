@@ -129,7 +129,10 @@ final class SqlDecoder {
     outputs.put(new Messages(batch));
   }
 
-  /** A streamed transaction would begin anew in each stretch, so it is left to the walsender. */
+  /**
+   * Streaming only shows a large transaction, which is left to the {@link Walsender}. Nothing that
+   * is streamed goes on.
+   */
   private static byte[] message(ByteBuffer fields, Lsn limit) throws SQLException {
     fields.getInt();
     long lsn = fields.getLong();

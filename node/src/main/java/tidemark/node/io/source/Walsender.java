@@ -18,14 +18,16 @@ import tidemark.node.base.postgres.UnconvertedText;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceObjects;
 
-/** A replication connection. The driver's own stream class hides keepalives, which we need. */
+/**
+ * A replication connection. The driver's own stream class hides keepalives, which we need.
+ *
+ * <p>Each transaction is sent at its commit. A walsender that streams an open one lacks the command
+ * ids of its later DDL. After a rolled-back savepoint it can then misread the catalogs, and leave a
+ * table's rows out with no sign of it.
+ */
 final class Walsender implements MessageStream {
-  /**
-   * The timeout ends the walsender of a capture that is frozen or cut off. Little decoding memory
-   * makes it stream a large transaction in short bursts, which other commits queue behind.
-   */
-  private static final String SETTINGS =
-      "SET wal_sender_timeout = '10s'; SET logical_decoding_work_mem = '4MB'";
+  /** Ends the walsender of a capture that is frozen or cut off. */
+  private static final String SETTINGS = "SET wal_sender_timeout = '10s'";
 
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
@@ -43,10 +45,7 @@ final class Walsender implements MessageStream {
   private final CopyDual copy;
   private final MessageSignature signature;
   private final BoundedMessageReader messages;
-  private final StreamingChoice streaming;
-  private final Optional<Lsn> unstreamedUpTo;
   private volatile Lsn released = Lsn.ZERO;
-  private boolean isInTransaction;
 
   /** Whether the reader waits for a message, and whether one has come since the last heartbeat. */
   private volatile boolean waiting;
@@ -58,15 +57,8 @@ final class Walsender implements MessageStream {
   private final AtomicLong asked = new AtomicLong();
 
   private Walsender(
-      SourceNetworkPath path,
-      MessageSignature signature,
-      Session session,
-      CopyDual copy,
-      StreamingChoice streaming,
-      Optional<Lsn> unstreamedUpTo)
+      SourceNetworkPath path, MessageSignature signature, Session session, CopyDual copy)
       throws SQLException {
-    this.streaming = streaming;
-    this.unstreamedUpTo = unstreamedUpTo;
     this.session = session;
     this.signature = signature;
     this.path = path;
@@ -99,12 +91,9 @@ final class Walsender implements MessageStream {
       SourceNetworkPath path,
       Session session,
       String slot,
-      Lsn from,
-      StreamingChoice streaming)
+      Lsn from)
       throws SQLException {
     int pid = session.backendPid();
-    Optional<Lsn> unstreamedUpTo =
-        streaming.unstreamedUpTo(from, session.lsn("SELECT pg_current_wal_flush_lsn()::text"));
     Walsender walsender =
         new Walsender(
             path,
@@ -113,15 +102,10 @@ final class Walsender implements MessageStream {
             session
                 .copy()
                 .copyDual(
-                    ("START_REPLICATION SLOT %1$s LOGICAL %2$s (proto_version '2', streaming '%4$s',"
-                            + " messages 'true', publication_names '%3$s')")
+                    ("START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'off',"
+                            + " messages 'true', publication_names '%s')")
                         .formatted(
-                            slot,
-                            from,
-                            String.join(",", SourceObjects.publications(slot)),
-                            unstreamedUpTo.isEmpty() ? "on" : "off")),
-            streaming,
-            unstreamedUpTo);
+                            slot, from, String.join(",", SourceObjects.publications(slot)))));
     session.withNetworkTimeout(Duration.ZERO);
     scope.spawn(
         "walsender heartbeat",
@@ -184,11 +168,7 @@ final class Walsender implements MessageStream {
   }
 
   @Override
-  public byte[] next() throws Source.StartAgain, SQLException {
-    // Only once the slot has passed it, since a new stream may begin by rereading from there.
-    if (!isInTransaction && unstreamedUpTo.filter(released::covers).isPresent()) {
-      throw new Source.StartAgain("the source can stream open transactions again");
-    }
+  public byte[] next() throws SQLException {
     if (path.needsNewWindow()) {
       throw new SQLException(
           "the network to the source has become slower, so capture reconnects with a larger TCP window",
@@ -199,8 +179,6 @@ final class Walsender implements MessageStream {
       throw whyItEnded();
     }
     byte[] message = next.get();
-    int tag = PgOutput.tagOf(message);
-    isInTransaction = tag == 'B' || (isInTransaction && tag != 'C');
     if (PgOutput.wantsReply(message)) {
       asked.set(ByteBuffer.wrap(message).getLong(1));
     }
@@ -226,11 +204,7 @@ final class Walsender implements MessageStream {
       copy.readFromCopy();
       return new SQLException("the source ended the stream", "08006");
     } catch (SQLException e) {
-      if (unstreamedUpTo.isEmpty()) {
-        streaming.failed(e);
-      } else {
-        SlotProblems.checkDecodable(e);
-      }
+      SlotProblems.checkDecodable(e);
       return e;
     }
   }

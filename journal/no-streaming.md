@@ -1,0 +1,27 @@
+# A walsender sends each transaction only at its commit
+
+## The problem
+Three faults of PostgreSQL's streaming of open transactions were found, one after the other. It [omits rollbacks](silent-rollbacks.md). After DDL that was rolled back it [fails](bugs/retried-ddl-stopped-the-walsender.md),
+or [leaves a table's rows out](bugs/a-streamed-transaction-lost-rows-after-rolled-back-ddl.md). Each got a mechanism of its own. The last one guessed from the commit record which transactions to decode again,
+and [a large object fooled it](bugs/an-undoubted-streamed-transaction-can-lose-rows.md).
+
+## Options
+| | Lag after a large commit | The source's disk | Needs | Code |
+|---|---|---|---|---|
+| Stream, and decode each streamed commit again | One decoding: 51 s for 5 million rows, on a busy machine | The spilled transaction, and the result in a temporary file | A spare slot, or else [two restarts of capture](bugs/without-spare-slots-batches-restart-a-resync.md) | Keeps all three mechanisms |
+| **Never stream** | Sending and applying it | The spilled transaction | Nothing | Deletes them |
+
+The first was not built. It would keep the early writes, but their purpose is a short wait after the commit, and the second decoding takes that away.
+
+Capture's memory is bounded as before: it sends a large transaction ahead in chunks, [however that arrives](large-transactions.md). The physical decoder, which is the default, has none of these faults, and still passes open transactions on.
+
+## Why a decoding at the commit is right
+For each row of the catalogs, PostgreSQL keeps the last command id that deleted it, also from a savepoint that was rolled back. That id counts only if the row's `xmax` is a part of the transaction that commits.
+Such a deletion is the row's last, and by the commit its id has been read. The id that *inserted* a row is the first for its place, which is wrong [if a vacuum has freed that place](bugs/a-vacuum-between-two-tries-of-ddl-stops-the-walsender.md).
+This is from knowledge of PostgreSQL's design and from the variants in `RetriedDdlTest`, and is no proof.
+
+`SqlDecoder` still asks for streaming, to notice a large transaction. It gives up at the first streamed block, and passes none on.
+
+## Cost
+- `logical_decoding_work_mem` was 4 MB, for short bursts. It is now the source's own setting, so that less is spilled and an operator can raise it.
+- Capture cannot see an open large transaction under the walsender. So after a restart beside one, the parallel decoders may be tried in vain.
