@@ -205,15 +205,19 @@ def replica_from_before_a_fresh_start_needs_an_operator(rig):
     assert rig.caught_up(45), "the replica waits for an operator"
 
 
-@expected_to_fail("a-revert-can-splice-the-replication-stream", fails_with="the replica has the lost row")
+@expected_to_fail("a-revert-can-splice-the-replication-stream", fails_with="the replica has the lost row", race=True)
 @case(Cluster, **SINGLE)
 def revert_splices_the_replication_stream(rig):
     """A proxy delivers the bytes of a lost commit in place of an equally long one, as TCP does if the lost one was in flight at the revert.
-    The source has no slot to spare for a second decoding."""
+    The slot keeps much WAL, and the source is never silent."""
+    splicing = threading.Event()
+
     def pump(origin, target, is_answer):
         with contextlib.suppress(OSError), origin, target:
             while data := origin.recv(1 << 16):
-                target.sendall(data.replace(b"row-that-is-kept", b"row-that-is-lost") if is_answer else data)
+                if b"START_REPLICATION" in data:
+                    splicing.clear()
+                target.sendall(data.replace(b"row-that-is-kept", b"row-that-is-lost") if is_answer and splicing.is_set() else data)
 
     def serve():
         with contextlib.suppress(OSError):
@@ -229,14 +233,18 @@ def revert_splices_the_replication_stream(rig):
     assert address in rig.config.read_text(), "the set-up has failed"
     proxied = rig.config.read_text().replace(address, f"@127.0.0.1:{listener.getsockname()[1]}/")
     rig.config.write_text(f'decoding = "logical"\n{proxied}')
-    rig.source.sql("""SELECT pg_create_physical_replication_slot('taken_' || i)
-                      FROM generate_series(3, current_setting('max_replication_slots')::int) i""")
     rig.follow("CREATE TABLE words (word text PRIMARY KEY)")
-    rig.source.sql("INSERT INTO words VALUES ('row-that-is-kept')")
-    replicate(rig, 1, rig.replica)
-    code, said = rig.command("verify")
-    assert code == 1 and "words" in said, f"the set-up has failed: verify says {code}: {said}"
-    assert rig.replica.sql("TABLE words") == [("row-that-is-kept",)], "the replica has the lost row, and goes on"
+    with contextlib.closing(connect(rig.source.uri, "SELECT")) as batch:
+        ask(batch, "BEGIN; INSERT INTO words VALUES ('open')")
+        for segment in range(6):
+            rig.source.sql(f"INSERT INTO words VALUES ('{segment}'); SELECT pg_switch_wal()")
+        for row in range(1, 11):  # A busy machine can pass for a silence.
+            replicate(rig, 2 * row, rig.replica)
+            splicing.set()
+            rig.source.sql(f"INSERT INTO words VALUES ('row-that-is-kept {row}')")
+            replicate(rig, 2 * row + 1, rig.replica)
+            splicing.clear()
+            assert not rig.replica.sql("SELECT FROM words WHERE word ~ 'lost'"), "the replica has the lost row, and goes on"
 
 
 @expected_to_fail("a-copy-that-capture-missed-on-its-return-needs-an-operator", fails_with="the second site waits for an operator")

@@ -17,5 +17,5 @@ def vacuum_between_two_tries_of_a_rename(rig):
 
     def has_arrived():
         return attempt(rig.replica, "SELECT cents FROM postings") == [(100,)]
-    assert eventually(lambda: has_arrived() or rig.log().count("cache lookup failed") > 1, 240), "the set-up has failed"
+    assert eventually(lambda: has_arrived() or "can no longer decode" in rig.log(), 240), "the set-up has failed"
     assert has_arrived(), "the walsender cannot decode it"

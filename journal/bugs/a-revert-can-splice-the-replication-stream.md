@@ -1,4 +1,4 @@
-# A revert can splice two histories into a logical stream that is not decoded twice
+# A revert within half a second can splice two histories into a logical stream
 
 Open. Wrong answer.
 
@@ -8,9 +8,8 @@ Open. Wrong answer.
 
 All of this has to hold:
 - A walsender decodes the WAL. [The physical decoder notices it](a-revert-spliced-the-physical-stream.md).
-- The WAL is not [decoded a second time](a-revert-spliced-the-logical-stream.md), as it is by default. Either the source has no slot or connection to spare for that, and capture warns.
-  Or [the slot keeps over 64 MB](the-second-decoding-reread-every-open-batch.md), and the source is back within 0.5 s of its snapshot.
-  Or it has `track_commit_timestamp` on, and the lost bytes have no commit: they are keepalives, or rows of a large transaction that is streamed.
+- [The slot keeps over 64 MB](the-second-decoding-reread-every-open-batch.md), and the source is back within 0.5 s of its snapshot. Otherwise the WAL is [read again](a-revert-spliced-the-logical-stream.md) before anything goes on.
+- `track_commit_timestamp` is off, or the lost bytes are only keepalives.
 - Tidemark has sent nothing on the replication connection since the snapshot. Otherwise the server misses bytes that will never be sent again, and the connection times out. A running capture answers every 0.1 s under load.
 - It has passed on no commit since the snapshot. Each takes a question on a second connection, which breaks in the same way. If something hides that, [the note on the source has fallen](a-source-that-went-back-beneath-its-sessions-was-followed.md).
 - The new history's first messages are exactly as long as the lost ones, and their transactions have the same ids.
@@ -22,12 +21,13 @@ or note depends on the value. In the first run it must go on, so it does in the 
 **What is fixed.** With `track_commit_timestamp`, a walsender's commit waits until the look at the catalogs has found the same time in `pg_xact_commit_timestamp()` (`CommitTimeCheck`). The time in its `Begin` has to be the same too.
 At a difference, capture starts again, and has passed nothing on. That costs a second round trip for each look, and a look for each 16 MB that capture falls behind. `SplicedStreamTest` shows it.
 
-**What was tried.** Without a slot, [a new stream for each commit](a-revert-spliced-the-logical-stream.md) kept resyncs from ending. Replacing only the walsender, as a handover does, was not tried.
-A walsender does stand still while it has only the first byte of a message, so two that take turns would send only flushed WAL. But a fast shutdown of the source then waits for a frozen capture.
+Two wider cases [have been fixed](a-revert-spliced-a-stream-with-no-second-decoding.md): a source with that setting or no slot to spare was not read again, however long the revert took.
 
-With `track_commit_timestamp`, the second decoding could run as well. It is left out on purpose: that setting is the way to logical decoding with the least lag.
+**What was tried.** Reading everything again is exact, and was built. But each reading starts before the oldest open transaction: beside a batch, commits were 10 to 50 s late and [the source spilled 12 GB](the-second-decoding-reread-every-open-batch.md).
+A new walsender has the same cost. Only thought about: a walsender stands still while it has only the first byte of a message, so two that take turns would send only flushed WAL. But a fast shutdown of the source then waits for a frozen capture.
+
 Counters such as `pg_stat_replication_slots.total_bytes` depend only on lengths. TLS does not help, since each record is sealed with its number and not with the records before it.
 
-**How to avoid it.** Allow [the physical decoder](../../docs/decoding.md), and keep two replication slots free. Otherwise restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
+**How to avoid it.** Allow [the physical decoder](../../docs/decoding.md), or turn `track_commit_timestamp` on. Otherwise restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
 
 **Test.** `revert_splices_the_replication_stream` in [it/known-issues](../../it/known-issues), expected to fail. Its proxy delivers the bytes of the second run. It reverts no machine.

@@ -8,8 +8,8 @@ Fixed. Wrong answer.
 
 **Cause.** Capture read each change once, and [one reading cannot tell](a-revert-can-splice-the-replication-stream.md). The only check needed `track_commit_timestamp`, which is off by default.
 
-**Fix.** Without that setting, no commit or keepalive goes on before the source has decoded its WAL again, in SQL on a temporary copy of the slot (`SecondDecoding`). It returns each commit's LSNs and time, and a sum of hashes of its changes,
-which is the same whether the transaction was streamed or not (`TransactionDigests`). A difference, or a commit that the walsender has left out, ends the stream. The next one has that WAL in its backlog, which needs no second reading.
+**Fix.** Without that setting, no commit or keepalive goes on before the source has decoded its WAL again, in SQL on a temporary copy of the slot (`SecondDecoding`). It returns each commit's LSNs and time, and a sum of hashes of its changes
+ (`TransactionDigests`). A difference, or a commit that the walsender has left out, ends the stream. The next one has that WAL in its backlog, which needs no second reading.
 
 | Other options | Why not |
 |---|---|
@@ -19,11 +19,11 @@ which is the same whether the transaction was streamed or not (`TransactionDiges
 | Read the commit records in a physical stream | Only where `pg_hba.conf` allows that, and there the physical decoder is at work |
 
 **What went wrong at first.** Where no slot was free, capture started a new stream for each commit beyond the backlog. That is just as safe, but no resync outlasts its stream: `UnreportedHistoryTest.inALongBacklogWithNoSlotFree` stood still for 180 s.
-So it now warns and goes on, [which is open](a-revert-can-splice-the-replication-stream.md).
+Then it warned and went on. Now [it replaces only the walsender](a-revert-spliced-a-stream-with-no-second-decoding.md), and decodes again with `track_commit_timestamp` too.
 
 **Cost.** It falls on logical decoding without `track_commit_timestamp`, and so on a handover too. It was not measured under load.
 - One session and one temporary slot. Up to four decodings a second, each with a few lines in the source's log.
 - A commit waits up to 250 ms and one decoding, in which the stream stands still. An LSN without a commit waits a second.
 - Each decoding rereads the WAL from the slot's `restart_lsn`. [Above 64 MB](the-second-decoding-reread-every-open-batch.md) it is left out unless the source has been silent.
 
-**Test.** `SplicedStreamTest.rowsThatTheSourceDecodesOtherwiseAreReadAgain`, for a small and a streamed transaction. Its proxy delivers the lost bytes. It reverts no machine.
+**Test.** `SplicedStreamTest.rowsThatTheSourceDecodesOtherwiseAreReadAgain`, for a small and a large transaction. Its proxy delivers the lost bytes. It reverts no machine.

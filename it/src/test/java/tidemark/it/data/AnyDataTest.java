@@ -123,7 +123,10 @@ class AnyDataTest {
     replication.assertSame();
   }
 
-  /** All the scripts in one transaction, which is staged on the replica. A walsender sends it only at its commit. */
+  /**
+   * All the scripts in one transaction, which is staged on the replica. A walsender sends it only
+   * at its commit.
+   */
   private static void tellStreamed(Pairing.Running running, Pairing pairing) throws SQLException {
     Replication replication = running.replication();
     try (Connection connection = replication.source().connect();

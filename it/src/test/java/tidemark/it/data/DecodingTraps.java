@@ -131,10 +131,12 @@ final class DecodingTraps {
   }
 
   private void spill(String beginning) throws SQLException {
-    String spilled = "SELECT sum(spill_bytes) FROM pg_stat_replication_slots JOIN pg_replication_slots USING (slot_name) WHERE NOT temporary";
+    String spilled =
+        "SELECT sum(spill_bytes) FROM pg_stat_replication_slots JOIN pg_replication_slots USING (slot_name) WHERE NOT temporary";
     long before = Long.parseLong(source.value(spilled));
     slow.execute(beginning + bulk());
-    eventually(() -> assertThat(Long.parseLong(source.value(spilled))).isGreaterThan(before + 8_000_000));
+    eventually(
+        () -> assertThat(Long.parseLong(source.value(spilled))).isGreaterThan(before + 8_000_000));
   }
 
   /** A full disk is no table's fault, so no table is closed for it. */

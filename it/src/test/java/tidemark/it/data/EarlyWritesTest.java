@@ -231,9 +231,9 @@ class EarlyWritesTest {
             replication.assertSameAfter("INSERT INTO other VALUES (1)");
             open.execute("UPDATE big SET v = v * 2 WHERE k > 20000; COMMIT");
             replication.assertSame();
-              assertThat(replica.rows(row))
-                  .as("a row that was written before the new capture")
-                  .isNotEmpty();
+            assertThat(replica.rows(row))
+                .as("a row that was written before the new capture")
+                .isNotEmpty();
           }
         });
   }

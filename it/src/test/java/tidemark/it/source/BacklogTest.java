@@ -96,8 +96,7 @@ class BacklogTest {
   @Test
   void afterAStopInALargeTransactionNoDecoderIsTried() throws SQLException {
     try (Postgres server = Postgres.start();
-        Replication replication =
-            PhysicalDecodingTest.start(create(server));
+        Replication replication = PhysicalDecodingTest.start(create(server));
         Connection connection = replication.source().connect();
         Statement open = connection.createStatement()) {
       Database source = replication.source();

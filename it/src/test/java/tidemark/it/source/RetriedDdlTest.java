@@ -90,7 +90,10 @@ class RetriedDdlTest {
     replication.assertSameAfter("TRUNCATE holds, postings");
   }
 
-  /** To a walsender that streams, the drop seems to have taken the table out of the publication already. */
+  /**
+   * To a walsender that streams, the drop seems to have taken the table out of the publication
+   * already.
+   */
   private static void thoughItsRowsAreLeftOut(Replication replication) throws SQLException {
     try (Connection client = replication.source().connect();
         Statement open = client.createStatement()) {

@@ -56,9 +56,7 @@ class SilentRollbackTest {
     }
   }
 
-  /**
-   * Rows with large values make the walsender spill without any restart.
-   */
+  /** Rows with large values make the walsender spill without any restart. */
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"V15", "V18"})

@@ -34,8 +34,9 @@ class SplicedStreamTest {
   @SideBySide
   @Test
   void rowsThatTheSourceDecodesOtherwiseAreReadAgain() throws IOException, SQLException {
-    try (Postgres server =
-            Postgres.start(Postgres.Version.DEFAULT, Map.of("max_replication_slots", "4"));
+    Map<String, String> settings =
+        Map.of("max_replication_slots", "4", "track_commit_timestamp", "on");
+    try (Postgres server = Postgres.start(Postgres.Version.DEFAULT, settings);
         RewritingProxy proxy = new RewritingProxy(server.port())) {
       Database source =
           createSource(server, "CREATE TABLE words (k serial PRIMARY KEY, word text)");
@@ -44,40 +45,29 @@ class SplicedStreamTest {
               new Database(proxy.port(), Sources.NAME),
               Servers.newDatabase(),
               Replication::logical)) {
-        String streamed =
+        String large =
             "INSERT INTO words (word) SELECT repeat('x', 1000) FROM generate_series(1, 5000);";
         replication.assertSame();
         replication.assertSameAfter(
             "BEGIN; %1$s SAVEPOINT s; %1$s ROLLBACK TO s; TRUNCATE words; %1$s COMMIT"
-                .formatted(streamed));
+                .formatted(large));
         assertThat(replication.run().log()).doesNotContain("has changed on the source");
 
         endSpliceWithStream(proxy);
-        for (String following : new String[] {"", streamed}) {
+        for (String following : new String[] {"", large}) {
           proxy.replaceInAnswers("kept!", "lost!");
           source.execute("INSERT INTO words (word) VALUES ('kept!'); " + following);
           replication.assertSame();
         }
         assertThat(replication.run().log()).contains("has changed on the source");
 
-        // Behind an open transaction and much WAL, only a silence calls for a second decoding.
-        try (OpenTransaction unused =
-            OpenTransaction.on(source, "BEGIN; INSERT INTO words DEFAULT VALUES")) {
-          for (int segment = 0; segment < 6; segment++) {
-            source.execute("INSERT INTO words DEFAULT VALUES", "SELECT pg_switch_wal()");
-          }
-          eventually(
-              () -> {
-                source.execute("INSERT INTO words DEFAULT VALUES");
-                assertThat(source.rows("SELECT FROM pg_replication_slots WHERE temporary"))
-                    .isEmpty();
-              });
+        try (OpenTransaction unused = keepMuchWal(source)) {
           replication.assertSame();
           spliceInASilence(proxy, source);
           replication.assertSame();
         }
 
-        // Without a slot to spare it says so, and goes on.
+        // Without a slot to spare it says so, and replaces the walsender.
         source.execute(
             "SELECT pg_create_physical_replication_slot('taken_' || i) FROM generate_series(1, 2) i",
             "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE temporary");
@@ -87,8 +77,27 @@ class SplicedStreamTest {
               replication.assertSame();
               assertThat(replication.run().log()).contains("fewer than two free");
             });
+        int logged = replication.run().log().length();
+        spliceInASilence(proxy, source);
+        replication.assertSame();
+        assertThat(replication.run().log().substring(logged))
+            .doesNotContain("following the source's WAL");
       }
     }
+  }
+
+  /** Behind an open transaction and much WAL, only a silence calls for a second decoding. */
+  private static OpenTransaction keepMuchWal(Database source) throws SQLException {
+    OpenTransaction open = OpenTransaction.on(source, "BEGIN; INSERT INTO words DEFAULT VALUES");
+    for (int segment = 0; segment < 6; segment++) {
+      source.execute("INSERT INTO words DEFAULT VALUES", "SELECT pg_switch_wal()");
+    }
+    eventually(
+        () -> {
+          source.execute("INSERT INTO words DEFAULT VALUES");
+          assertThat(source.rows("SELECT FROM pg_replication_slots WHERE temporary")).isEmpty();
+        });
+    return open;
   }
 
   /** No request gets through for a second, as while the machine is being reverted. */
@@ -134,17 +143,19 @@ class SplicedStreamTest {
                 + " END $$");
         assertThat(replication.run().log()).doesNotContain("has changed on the source");
 
-        endSpliceWithStream(proxy);
-        // Only in a Begin does a zero follow the time. That splice ends before the Commit.
-        for (String following : new String[] {"", "\0"}) {
-          int logged = replication.run().log().length();
-          proxy.replaceInAnswers("kept!" + following, "lost!" + following);
-          timed.execute(
-              "SELECT pg_replication_origin_xact_setup('0/1', '%s'); INSERT INTO words (word) VALUES ('kept!'); COMMIT"
-                  .formatted(COMMITTED));
-          replication.assertSame();
-          assertThat(replication.run().log().substring(logged))
-              .contains("following the source's WAL");
+        try (OpenTransaction unused = keepMuchWal(source)) {
+          endSpliceWithStream(proxy);
+          // Only in a Begin does a zero follow the time. That splice ends before the Commit.
+          for (String following : new String[] {"", "\0"}) {
+            int logged = replication.run().log().length();
+            proxy.replaceInAnswers("kept!" + following, "lost!" + following);
+            timed.execute(
+                "SELECT pg_replication_origin_xact_setup('0/1', '%s'); INSERT INTO words (word) VALUES ('kept!'); COMMIT"
+                    .formatted(COMMITTED));
+            replication.assertSame();
+            assertThat(replication.run().log().substring(logged))
+                .contains("following the source's WAL");
+          }
         }
         assertThat(replication.replica().rows("SELECT word FROM words WHERE word ~ '!'"))
             .containsExactly("kept!", "kept!");

@@ -37,8 +37,8 @@ class UnnotedCommitTest {
   private static final String LOST = "row-that-is-lost";
 
   /**
-   * The proxy stands for a history that the source has lost, with the same LSNs and times. A second
-   * decoding would find it out before the commit goes on, so commit times take its place there.
+   * The proxy stands for a history that the source has lost, with the same LSNs and times. The
+   * second decoding is made to see that history too.
    */
   @SideBySide
   @ParameterizedTest
@@ -47,7 +47,7 @@ class UnnotedCommitTest {
     "false,true,off",
     "false,false,on",
     "false,true,on",
-    "true,false,on",
+    "true,false,off",
     "true,true,on"
   })
   void theSourceIsFollowedOnlyIfItHasTheSameRows(
@@ -56,6 +56,12 @@ class UnnotedCommitTest {
     try (Postgres server = Postgres.start(settings);
         RewritingProxy proxy = new RewritingProxy(server.port())) {
       Database source = createSource(server, TABLE);
+      source.execute(
+          """
+          CREATE FUNCTION as_sent(lsn pg_lsn, data bytea) RETURNS bytea
+          RETURN pg_lsn_send(lsn) || decode(replace(encode(data, 'escape'), '%s', '%s'), 'escape')"""
+              .formatted(KEPT, isLost ? LOST : KEPT));
+      proxy.replace("pg_lsn_send(lsn) || data", "public.as_sent(lsn,data)");
       Database replica = Servers.newDatabase();
       String uri = source.uri().replace(":" + server.port(), ":" + proxy.port());
       LocalCluster cluster = Replication.usual(LocalCluster.between(uri, replica)).start();

@@ -92,7 +92,8 @@ final class BoundedMessageReader {
     OVERSIZED.warn(CopyDataReader.describeTooLarge(length) + " The row's table is being closed.");
     skip(length, Optional.empty());
     // Only a change can be this large, and its table's OID comes first.
-    return Optional.of(PgOutput.oversizedChange(Arrays.copyOf(head, PgOutput.BODY_OFFSET + Integer.BYTES)));
+    return Optional.of(
+        PgOutput.oversizedChange(Arrays.copyOf(head, PgOutput.BODY_OFFSET + Integer.BYTES)));
   }
 
   private Optional<byte[]> readIfSigned(byte[] head, int length) throws SQLException {

@@ -26,14 +26,15 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**
- * A walsender's messages, of which no commit or keepalive goes on before the source has decoded its
- * WAL again, in SQL on a temporary copy of the slot. A source that is reverted to a snapshot with
- * its memory can go on in the walsender's connection with another history, and nothing in that
- * connection shows it.
+ * A walsender's messages, of which no transaction or keepalive goes on before the source has
+ * decoded its WAL again, in SQL on a temporary copy of the slot. A source that is reverted to a
+ * snapshot with its memory can go on in the walsender's connection with another history, and
+ * nothing in that connection shows it.
  *
  * <p>WAL that was flushed before it was asked for cannot be spliced: a snapshot that lacks it lacks
  * the request too. That holds for the second decoding, and for a new walsender's backlog. So a
- * difference only has to end the stream.
+ * difference only has to end the stream. Where the source has no slot or connection to spare, a new
+ * walsender takes the place of the second decoding, and only its backlog goes on.
  *
  * <p>Each decoding rereads the WAL from the oldest open transaction on. While that is much, only
  * what was flushed in a silence of the source is decoded again ({@link SilenceWatch}).
@@ -80,7 +81,7 @@ final class SecondDecoding implements MessageStream {
       CopyDataReader.LARGEST_ROW_BYTES - PgOutput.BODY_OFFSET;
 
   private final Scope scope;
-  private final MessageStream walsender;
+  private final ReplaceableWalsender walsender;
   private final SameServer opener;
   private final String slot;
   private final TransactionDigests digests = new TransactionDigests(LARGEST_CHANGE_BYTES);
@@ -94,6 +95,10 @@ final class SecondDecoding implements MessageStream {
   /** The commit records that begin before this have been decoded again, or need not be. */
   private Lsn decoded;
 
+  /** Where a new walsender would have to start. */
+  private Lsn passed;
+
+  private boolean isInTransaction;
   private Scope connection = new Scope();
   private Optional<Session> session = Optional.empty();
   private Optional<SilenceWatch> silences = Optional.empty();
@@ -102,98 +107,151 @@ final class SecondDecoding implements MessageStream {
   private long usedNanos;
   private long tookNanos;
 
-  /**
-   * @param backlogEnd how far the source had flushed its WAL before the walsender was started
-   */
+  /** The walsender has been started at {@code from}. */
   SecondDecoding(
-      Scope scope,
-      MessageStream walsender,
-      SameServer opener,
-      String slot,
-      Lsn backlogEnd) {
+      Scope scope, ReplaceableWalsender walsender, SameServer opener, String slot, Lsn from) {
     this.scope = scope;
     this.walsender = walsender;
     this.opener = opener;
     this.slot = slot;
-    unchecked = backlogEnd;
-    decoded = backlogEnd;
+    passed = from;
+    unchecked = walsender.backlog().flushed();
+    decoded = unchecked;
   }
 
   @Override
   public byte[] next() throws IOException, SQLException {
-    byte[] message = walsender.next();
-    if (message.length > 0 && message[0] == 'k') {
-      return confirmKeepalive(message);
+    while (true) {
+      byte[] message = walsender.next();
+      if (message.length > 0 && message[0] == 'k'
+          ? confirmKeepalive(message)
+          : confirmData(message)) {
+        return message;
+      }
+    }
+  }
+
+  /** Returns false if the message is void, since the walsender has been replaced. */
+  private boolean confirmData(byte[] message) throws IOException, SQLException {
+    if (PgOutput.tagOf(message) == 'B') {
+      Lsn commitBegin = new Lsn(ByteBuffer.wrap(message).getLong(PgOutput.BODY_OFFSET));
+      if (isExpectedUpTo(commitBegin)) {
+        throw changed(commitBegin);
+      }
+      while (commitBegin.covers(decoded)) {
+        pauseUntil(decodedNanos + PAUSE_NANOS);
+        if (!decodeAgain(new Lsn(commitBegin.bits() + 1))) {
+          return false;
+        }
+      }
+      isInTransaction = true;
     }
     Optional<Digest> commit = digests.add(message);
     if (commit.isPresent()) {
-      confirm(commit.get());
+      Digest sent = commit.get();
+      if (sent.begin().covers(unchecked) && !sent.equals(expected.poll())) {
+        throw changed(sent.end());
+      }
+      passed = passed.max(sent.end());
+      isInTransaction = false;
     }
-    return message;
+    return true;
   }
 
-  private void confirm(Digest commit) throws IOException, SQLException {
-    while (commit.begin().covers(decoded)) {
-      pauseUntil(decodedNanos + PAUSE_NANOS);
-      decodeAgain(commit.end());
-    }
-    if (commit.begin().covers(unchecked) && !commit.equals(expected.poll())) {
-      throw changed(commit.end());
-    }
-  }
-
-  /** One that is not worth a decoding yet goes on with a lower LSN. The source sends more. */
-  private byte[] confirmKeepalive(byte[] message) throws IOException, SQLException {
+  /**
+   * One that is not worth a decoding yet goes on with a lower LSN. The source sends more. Returns
+   * as {@link #confirmData} does.
+   */
+  private boolean confirmKeepalive(byte[] message) throws IOException, SQLException {
     Lsn lsn = PgOutput.lsnOf(message);
     long now = System.nanoTime();
-    if (!decoded.covers(lsn) && now - decodedNanos >= Math.max(LONG_PAUSE_NANOS, tookNanos)) {
-      decodeAgain(lsn);
+    boolean isDue = now - decodedNanos >= Math.max(LONG_PAUSE_NANOS, tookNanos);
+    if (isDue && !isInTransaction && passed.covers(decoded) && !decoded.covers(lsn)) {
+      if (!decodeAgain(lsn)) {
+        return false;
+      }
     } else if (session.isPresent() && now - usedNanos > PING_NANOS) {
       pingOrClose();
     }
-    if (isExpectedUpTo(lsn)) {
-      throw changed(lsn);
+    if (!isInTransaction) {
+      if (isExpectedUpTo(lsn)) {
+        throw changed(lsn);
+      }
+      passed = passed.max(lsn.min(decoded));
     }
-    return ByteBuffer.wrap(message).putLong(1, lsn.min(decoded).bits()).array();
+    ByteBuffer.wrap(message).putLong(1, lsn.min(decoded).bits());
+    return true;
   }
 
   private boolean isExpectedUpTo(Lsn lsn) {
     return !expected.isEmpty() && lsn.covers(expected.element().end());
   }
 
-  /** Goes as far as the WAL is flushed. The walsender has sent {@code sent}. */
-  private void decodeAgain(Lsn sent) throws IOException, SQLException {
+  /**
+   * Goes as far as the WAL is flushed. The walsender has sent {@code sent}. Returns false if it has
+   * been replaced instead.
+   */
+  private boolean decodeAgain(Lsn sent) throws IOException, SQLException {
     long began = System.nanoTime();
-    if (began - retryNanos < 0) {
-      leaveUnchecked(sent);
-      return;
-    } else if (skipsIfNeverSilent(sent)) {
-      return;
-    } else if (began - usedNanos > PING_NANOS) {
-      pingOrClose();
+    if (skipsIfNeverSilent(sent)) {
+      return true;
     }
-    try {
-      Session asked = session.isPresent() ? session.get() : connect(decoded);
-      if (silences.isEmpty() && SilenceWatch.ask(asked, slot).rereadBytes() > MOST_REREAD_BYTES) {
-        silences = Optional.of(new SilenceWatch(scope, opener, slot));
-      }
-      decoded = decodeStretch(asked, sent);
-    } catch (SQLException e) {
-      if (Database.isUnavailable(e)) {
-        throw e;
-      }
-      // A new stream for each commit would be safe too, but no resync outlasts its stream.
-      WARNINGS.warn(
-          "the source cannot decode its WAL a second time, so a revert of its machine could go unnoticed: "
-              + Database.firstLine(e));
-      close();
-      retryNanos = System.nanoTime() + RETRY_NANOS;
-      leaveUnchecked(sent);
-      return;
+    boolean isDecoded = began - retryNanos >= 0 && decodeOnACopy(sent);
+    if (!isDecoded) {
+      replaceWalsender(sent);
     }
     decodedNanos = System.nanoTime();
     usedNanos = decodedNanos;
     tookNanos = decodedNanos - began;
+    return isDecoded;
+  }
+
+  private boolean decodeOnACopy(Lsn sent) throws SQLException {
+    if (System.nanoTime() - usedNanos > PING_NANOS) {
+      pingOrClose();
+    }
+    try {
+      Session asked = session.isPresent() ? session.get() : connect(decoded);
+      if (silences.isEmpty()) {
+        watchIfDear(SilenceWatch.ask(asked, slot));
+      }
+      decoded = decodeStretch(asked, sent);
+      return true;
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e)) {
+        throw e;
+      }
+      WARNINGS.warn(
+          "the source cannot decode its WAL a second time, so capture reads it with one walsender after another: "
+              + Database.firstLine(e));
+      close();
+      retryNanos = System.nanoTime() + RETRY_NANOS;
+      return false;
+    }
+  }
+
+  private void replaceWalsender(Lsn sent) throws SQLException {
+    if (silences.isEmpty()) {
+      watchIfDear(walsender.backlog());
+    }
+    walsender.replace(passed);
+    if (!walsender.backlog().flushed().covers(sent)) {
+      throw changed(sent);
+    }
+    leaveUnchecked(walsender.backlog().flushed());
+  }
+
+  private void watchIfDear(SilenceWatch.Heard heard) throws SQLException {
+    try {
+      if (heard.rereadBytes() > MOST_REREAD_BYTES) {
+        silences = Optional.of(new SilenceWatch(scope, opener, slot));
+      }
+    } catch (SQLException e) {
+      // With no connection to spare, all is read again.
+      if (Database.isUnavailable(e)) {
+        throw e;
+      }
+    }
   }
 
   private boolean skipsIfNeverSilent(Lsn sent) throws InterruptedIOException {
@@ -212,8 +270,7 @@ final class SecondDecoding implements MessageStream {
   }
 
   /** Returns where the stretch ends. */
-  private Lsn decodeStretch(Session asked, Lsn sent)
-      throws SQLException {
+  private Lsn decodeStretch(Session asked, Lsn sent) throws SQLException {
     Lsn flushed = asked.lsn("SELECT pg_current_wal_flush_lsn()::text");
     if (!flushed.covers(sent)) {
       throw changed(sent);

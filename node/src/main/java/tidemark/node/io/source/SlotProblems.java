@@ -1,6 +1,7 @@
 package tidemark.node.io.source;
 
 import java.sql.SQLException;
+import java.util.regex.Pattern;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -19,6 +20,11 @@ public final class SlotProblems {
   private static final String DIVERGED =
       "The replica stays readable, and may hold transactions that this server lacks. Bring the"
           + " right server back; or save what you need and run \"tidemark resync --all\".";
+
+  private static final Pattern MISREAD_CATALOGS =
+      Pattern.compile(
+          "could not map file(node|number) |cache lookup failed for type 0\\b"
+              + "|catalog is missing \\d+ attribute|invalid attribute number \\d+ for ");
 
   private SlotProblems() {}
 
@@ -64,13 +70,15 @@ public final class SlotProblems {
         "Tidemark copies all tables again by itself, once the replica answers and no pause is in force.");
   }
 
-  /** The error has no SQLSTATE of its own, and is never translated. */
+  /** These errors have no SQLSTATE of their own, and are never translated. */
   static void checkDecodable(SQLException failure) {
-    if (Database.firstLine(failure).matches(".*could not map file(node|number) .*")) {
+    String error = Database.firstLine(failure);
+    if (MISREAD_CATALOGS.matcher(error).find()) {
       throw new ProblemException(
           "the source can no longer decode WAL that the replica needs",
-          "PostgreSQL cannot decode changes from before ALTER DATABASE ... SET TABLESPACE. It says: "
-              + Database.firstLine(failure),
+          "PostgreSQL cannot decode changes from before ALTER DATABASE ... SET TABLESPACE, nor a"
+              + " transaction that tried DDL again after a vacuum had removed its first try. It says: "
+              + error,
           RESYNC);
     }
   }
