@@ -6,7 +6,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
-| Lost data | [A streamed transaction that is not doubted can lose rows](an-undoubted-streamed-transaction-can-lose-rows.md) |
 | Lost data | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
 | Lost data | [`tidemark_cutoff.create()` lacks a table that is being resynced](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) |
 | Wrong answer | [A change that has no guard shows in a query that reads no table](a-new-label-shows-at-a-cutoff-without-a-guard.md) |
@@ -15,7 +14,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A promoted table ignores `tidemark.as_of`](a-promoted-table-ignores-as-of.md) |
 | Wrong answer | [A reader's own search goes by the replica's built-in dictionary](a-readers-own-search-goes-by-the-replicas-dictionaries.md) |
-| Wrong answer | [A revert can splice two histories into a logical stream that is not decoded twice](a-revert-can-splice-the-replication-stream.md) |
+| Wrong answer | [A revert within half a second can splice two histories into a logical stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
@@ -72,7 +71,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [Capture that is lost in a large transaction decodes it again, and later commits wait](large-transaction-is-decoded-again-after-a-failover.md) |
 | Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
 | Stall | [Taking back a rolled-back insert reads all alike rows of a keyless table, for each slice](a-rollback-reads-all-alike-rows-for-each-slice.md) |
-| Stall | [Without two spare slots, each large transaction with DDL restarts the resyncs](without-spare-slots-batches-restart-a-resync.md) |
 | Stall | [`VACUUM FULL` and a new column cause a resync, if Tidemark is down for both](vacuum-full-and-a-new-column-in-an-outage-cause-a-resync.md) |
 | Status | [Before a rebuild begins, an ordinary role gets 42501 in place of 40001](a-placeholder-denies-what-the-source-has-granted.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
@@ -144,6 +142,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A source that capture had refused still changed the replica's definitions, sequences, roles and settings](a-refused-source-still-changed-the-replica.md) |
 | Lost data | [A streamed transaction lost rows after DDL that was rolled back](a-streamed-transaction-lost-rows-after-rolled-back-ddl.md) |
+| Lost data | [A streamed transaction that was not doubted could lose rows](an-undoubted-streamed-transaction-can-lose-rows.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
 | Lost data | [A superuser could still commit on the old source after a planned promotion](superuser-can-write-on-the-old-source.md) |
 | Lost data | [A superuser could still use sequences and large objects on the old source after a planned promotion](superuser-can-still-change-the-old-source.md) |
@@ -293,6 +292,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A resume was noted only on a server that stood in for the source](resume-was-noted-only-on-a-stand-in.md) |
 | Wrong answer | [A resync that was lost with the queues let a waiting site go back](a-lost-resync-let-a-waiting-site-go-back.md) |
 | Wrong answer | [A revert could splice two histories into the physical decoder's stream](a-revert-spliced-the-physical-stream.md) |
+| Wrong answer | [A revert spliced a logical stream with `track_commit_timestamp`, or with no slot to spare](a-revert-spliced-a-stream-with-no-second-decoding.md) |
 | Wrong answer | [A revert spliced two histories into a walsender's stream, under default settings](a-revert-spliced-the-logical-stream.md) |
 | Wrong answer | [A rewrite in an old snapshot left the old values for good](a-rewrite-in-an-old-snapshot-left-the-old-values.md) |
 | Wrong answer | [A rollback undid a pin in silence](a-rollback-undid-a-pin.md) |
@@ -936,6 +936,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [Under an old snapshot, the collector passed over some old versions](old-versions-were-passed-over-under-an-old-snapshot.md) |
 | Stall | [Waits failed while the gate renewed its session on the source](waits-failed-while-the-gate-renewed-its-session.md) |
 | Stall | [Without a gate, a head's readers took all connections of a copy](readers-without-a-gate-took-a-copys-connections.md) |
+| Stall | [Without two spare slots, each large transaction with DDL restarted the resyncs](without-spare-slots-batches-restart-a-resync.md) |
 | Status | [A bench without a warm-up could miss its own load](a-late-bench-measured-no-load.md) |
 | Status | [A carried function or view that was altered on the replica stayed so](a-carried-function-that-was-altered-stayed-so.md) |
 | Status | [A copy that was down let `resync --all` get past a pause](a-silent-copy-let-a-resync-past-a-pause.md) |

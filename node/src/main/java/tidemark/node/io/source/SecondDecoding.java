@@ -123,9 +123,8 @@ final class SecondDecoding implements MessageStream {
   public byte[] next() throws IOException, SQLException {
     while (true) {
       byte[] message = walsender.next();
-      if (message.length > 0 && message[0] == 'k'
-          ? confirmKeepalive(message)
-          : confirmData(message)) {
+      boolean isKeepalive = message.length > 0 && message[0] == 'k';
+      if (isKeepalive ? confirmKeepalive(message) : confirmData(message)) {
         return message;
       }
     }
