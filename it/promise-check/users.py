@@ -38,7 +38,12 @@ class Users:
         """Creates a cut-off, which Reader.cutoffs then reads for the rest of the pass."""
         name = f"closed at {time.time():.3f}"
         with contextlib.closing(Connection(self.layout.uri("source"), 60)) as source:
-            before = source.query(f"select pg_current_wal_insert_lsn(), tidemark_cutoff.create('{name}')")[0][0]
+            try:
+                before = source.query(f"select pg_current_wal_insert_lsn(), tidemark_cutoff.create('{name}')")[0][0]
+            except SqlError as error:
+                if "would lack table" in error.message:  # A resync is under way.
+                    return
+                raise
             after = source.value("select pg_current_wal_insert_lsn()")
         self.notes.add("cutoff", name=name, above=parse_lsn(before), up_to=parse_lsn(after))
 

@@ -6,8 +6,8 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 
 | Kind | Bug |
 |---|---|
+| Lost data | [A cut-off lacks a table whose resync the source could not foresee](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) |
 | Lost data | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
-| Lost data | [`tidemark_cutoff.create()` lacks a table that is being resynced](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) |
 | Wrong answer | [A change that has no guard shows in a query that reads no table](a-new-label-shows-at-a-cutoff-without-a-guard.md) |
 | Wrong answer | [A closed server answers by its old views and functions, if they read no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
@@ -194,6 +194,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [`resync --all` overwrote a site that had been taken out of the file](resync-overwrote-a-site-that-the-file-no-longer-named.md) |
 | Lost data | [`resync --all` took a replica for its source](resync-of-all-took-a-replica-for-its-source.md) |
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
+| Lost data | [`tidemark_cutoff.create()` confirmed a cut-off that lacked a table](the-source-confirmed-a-cutoff-that-lacked-a-table.md) |
 | Wrong answer | [A `STRICT` overload skipped its guard](a-strict-overload-skipped-its-guard.md) |
 | Wrong answer | [A `promote` that failed gave the source back beside a promoted site](source-was-given-back-beside-a-promoted-site.md) |
 | Wrong answer | [A `promote` that failed gave the source back beside a promoted site that was away](source-is-given-back-beside-a-promoted-site-that-is-away.md) |

@@ -1,17 +1,22 @@
-# `tidemark_cutoff.create()` lacks a table that is being resynced
+# A cut-off lacks a table whose resync the source could not foresee
 
 Open. Lost data.
 
-**Found by.** An independent test of clients.
+**Found by.** The work on [the function's refusal](the-source-confirmed-a-cutoff-that-lacked-a-table.md), of which this is the remainder.
 
-**How it shows.** The transaction that closes the day runs `CREATE TABLE AS`, `ADD PRIMARY KEY` and `tidemark_cutoff.create()`. At that cut-off the table gives 55000, and only an export that excludes it succeeds. The table's present rows are right. The same holds for `cutoff create --no-wait`.
+**How it shows.** A transaction calls `tidemark_cutoff.create()`, and then runs `CREATE TABLE AS`. At that cut-off the table gives 55000, and only an export that excludes it succeeds. The table's present rows are right.
+By reading, so it is if another transaction commits such DDL between the call and the commit. And before capture has read a commit, the source knows only of `CREATE TABLE AS`, a rewrite and a first primary key, for one table at a time, and not of a changed type, for one.
 
-**Cause.** The new key needs a resync, whose snapshot is later than the cut-off.
+**Cause.** The function looks when it is called. The resync's snapshot is later than the cut-off.
 
-**What was done.** [The command](cutoff-create-named-a-commit-inside-a-resync.md) names a later commit, and `cutoff list` names such tables. Nothing was built for the function.
+**What was tried.** The refusal was built. The following were only thought through.
 
-**Why it is open.** The function's commit is the one that the user means, so it cannot move. Rows that are updated before the snapshot cannot be had again, since the WAL lacks their old values. For a table that nobody changes meanwhile, the snapshot's rows would be right. To show them takes capture's proof of that, and views that answer below their resync.
+| Way | Why not |
+|---|---|
+| The trigger refuses such DDL after the call | It would refuse a work table that is dropped before the commit, where the cut-off is whole |
+| A cursor `WITH HOLD` looks again at the commit | Such a transaction cannot be prepared, and the cursor stays in a pooled session |
+| The call keeps others' DDL out | No statement may wait because of Tidemark |
 
-**How to avoid it.** Give a new table its key before its rows. Run `tidemark wait --whole` between a migration and the closing transaction, and `tidemark cutoff list` after it.
+**How to avoid it.** Call the function last. Run `tidemark wait --whole` between a migration and the closing transaction, and `tidemark cutoff list` after it.
 
 **Test.** `cutoff_lacks_the_table_that_its_own_transaction_made` in [it/known-issues](../../it/known-issues), expected to fail.

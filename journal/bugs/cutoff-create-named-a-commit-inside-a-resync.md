@@ -10,6 +10,6 @@ Fixed. Lost data.
 
 **Fix.** The command looks at the catalog of its commit. If a table was being resynced there, it waits for the resync, drops the name, and names a new commit, up to three times. It warns of tables that need an operator. `cutoff list` names the closed tables apart from the changed ones.
 
-**Cost.** The command lasts as long as the resync. [The function on the source](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) cannot choose its commit.
+**Cost.** The command lasts as long as the resync. [The function on the source](the-source-confirmed-a-cutoff-that-lacked-a-table.md) cannot choose its commit.
 
 **Test.** `CutoffsTest.theCommandNamesNoCommitThatLacksATableInItsResync`

@@ -178,11 +178,14 @@ class CutoffsTest {
         Replication.of("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1)")) {
       replication.catchUp();
       replication.run().pause();
-      replication.source().execute("ALTER TABLE loans ALTER id TYPE int8 USING id + 1");
-      replication.source().execute("SELECT tidemark_cutoff.create('inside')");
+      // The source does not refuse a cut-off for what follows the call.
+      replication
+          .source()
+          .execute(
+              "SELECT tidemark_cutoff.create('inside'); ALTER TABLE loans ALTER id TYPE int8 USING id + 1");
       ChildProcess command;
       try (OpenTransaction writer =
-          OpenTransaction.on(replication.source(), "UPDATE loans SET id = id + 1")) {
+          OpenTransaction.on(replication.source(), "BEGIN; UPDATE loans SET id = id + 1")) {
         replication.run().resume();
         command = replication.cluster().command("cutoff", "create", "eod");
         eventually(
@@ -197,6 +200,65 @@ class CutoffsTest {
       assertThat(finish(replication.cluster().command("cutoff", "list"), 0))
           .containsOnlyOnce("has neither their rows nor an export of them: public.loans")
           .doesNotContain("except in an export");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theSourceRefusesACutoffThatWouldLackATable() throws SQLException {
+    try (Replication replication =
+        Replication.withoutSuperuser(
+            """
+            CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1);
+            CREATE TABLE log (id int); INSERT INTO log VALUES (1)
+            """)) {
+      replication.catchUp();
+      Database source = replication.source();
+      String close = "; SELECT tidemark_cutoff.create('eod')";
+      String rewrite = "ALTER TABLE loans ALTER id TYPE int8 USING id + 1";
+      for (String change :
+          List.of(
+              "CREATE TABLE closing AS TABLE loans; ALTER TABLE closing ADD PRIMARY KEY (id)",
+              "SELECT * INTO closing FROM loans",
+              "ALTER TABLE log ADD PRIMARY KEY (id)",
+              "ALTER TABLE log ADD n float8 DEFAULT random()",
+              rewrite)) {
+        assertThat(refusal(source, change + close)).as(change).isEqualTo("55000");
+      }
+      source.execute(
+          """
+          BEGIN; SAVEPOINT s; %s; ROLLBACK TO s;
+          CREATE TEMP TABLE scratch AS TABLE loans; CREATE UNLOGGED TABLE work AS TABLE loans;
+          CREATE TABLE gone AS TABLE loans; DROP TABLE gone; ALTER TABLE log ADD n int DEFAULT 2;
+          CREATE TABLE closing AS TABLE loans WITH NO DATA; ALTER TABLE closing ADD PRIMARY KEY (id), ALTER id TYPE int8;
+          INSERT INTO closing TABLE loans; ALTER TABLE closing ADD n int %s; COMMIT
+          """
+              .formatted(rewrite, close));
+      replication.catchUp();
+      try (Connection reader = replication.replica().connect()) {
+        assertThat(answer(reader, asOf("eod") + "SELECT count(*) FROM closing, loans, log"))
+            .isEqualTo("1");
+      }
+
+      replication.run().kill();
+      source.execute(rewrite);
+      assertThat(refusal(source, close)).isEqualTo("55000");
+      try (OpenTransaction writer =
+          OpenTransaction.on(source, "BEGIN; UPDATE loans SET id = id + 1")) {
+        replication.run().restart();
+        replication.awaitRows(
+            source, "SELECT last_value FROM pg_sequences WHERE sequencename = 'lost_rows'", "0");
+        assertThat(refusal(source, close)).isEqualTo("55000");
+        assertThat(finish(replication.cluster().command("cutoff", "create", "x", "--no-wait"), 1))
+            .contains("would lack table public.loans");
+        writer.execute("COMMIT");
+      }
+      replication.catchUp();
+      source.execute(close);
+      replication.catchUp();
+      try (Connection reader = replication.replica().connect()) {
+        assertThat(answer(reader, asOf("eod") + "TABLE loans")).isEqualTo("3");
+      }
     }
   }
 

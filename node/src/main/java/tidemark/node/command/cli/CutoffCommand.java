@@ -43,6 +43,7 @@ import tidemark.node.status.TextTable;
     })
 final class CutoffCommand {
   private static final String INVALID_PARAMETER = "22023";
+  private static final String NOT_WHOLE = "55000";
 
   /** Of commits to name, if each falls into a resync. */
   private static final int ATTEMPTS = 3;
@@ -123,7 +124,7 @@ final class CutoffCommand {
       }
       System.err.println("That commit lacks " + names + ". Naming one after the resync.");
       SiteWait.awaitResyncs(config.sites(), () -> change.replicator.findAgain(config));
-      change.await(config, announce(config, change.name, Optional.empty()));
+      change.await(config, announce(config, change, Optional.empty()));
       made = make(change, config, keep);
     }
     List<String> pending = new ArrayList<>(config.sites().stream().map(Site::name).toList());
@@ -135,7 +136,7 @@ final class CutoffCommand {
   /** Returns the cut-off as each site that has reached it lists it. */
   private static List<CutoffListing.Entry> make(Change change, Config config, Duration keep)
       throws Exception {
-    Commit commit = announce(config, change.name, Optional.of(keep));
+    Commit commit = announce(config, change, Optional.of(keep));
     change.await(config, commit);
     List<CutoffListing.Entry> made = CutoffListing.of(config.sites()).readable(change.name);
     if (made.stream().anyMatch(each -> commit.above().covers(Lsn.parse(each.lsn())))) {
@@ -170,7 +171,7 @@ final class CutoffCommand {
           "No site has it, or none has reached it yet.",
           "See \"tidemark cutoff list\".");
     }
-    List<String> pending = change.await(config, announce(config, change.name, Optional.empty()));
+    List<String> pending = change.await(config, announce(config, change, Optional.empty()));
     return change.report("Dropped cut-off " + change.name, new Result(List.of(), pending));
   }
 
@@ -236,7 +237,7 @@ final class CutoffCommand {
         "Choose another name, or drop it first.");
   }
 
-  private static Commit announce(Config config, String name, Optional<Duration> keep) {
+  private static Commit announce(Config config, Change change, Optional<Duration> keep) {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("only a PostgreSQL source has cut-offs", "", "");
     }
@@ -244,19 +245,24 @@ final class CutoffCommand {
         ResyncCommand.onAnyCopy(config, copy -> Setup.on(new Installation(copy))).slot().name();
     try (Scope scope = new Scope()) {
       Session source = Database.source(uri).open(scope, "cutoff");
+      if (change.noWait && keep.isPresent()) {
+        SourceObjects.guarded(source, schema)
+            .call("SELECT " + schema + ".require_whole_cutoff(?)", change.name);
+      }
       Lsn before = source.lsn("SELECT pg_current_wal_flush_lsn()");
       SourceObjects.guarded(source, schema)
           .call(
               "SELECT " + schema + ".announce_cutoff(?, nullif(?, '')::interval, true)",
-              name,
+              change.name,
               keep.map(time -> time.toSeconds() + " s").orElse(""));
       return new Commit(before, source.lsn("SELECT pg_current_wal_flush_lsn()"));
     } catch (SQLException e) {
+      String message = Database.firstLine(e).replaceFirst("^[A-Z]+: ", "");
       if (INVALID_PARAMETER.equals(e.getSQLState())) {
-        throw new ConfigException(
-            Database.firstLine(e).replaceFirst("^[A-Z]+: ", ""),
-            "",
-            "See \"tidemark cutoff create --help\".");
+        throw new ConfigException(message, "", "See \"tidemark cutoff create --help\".");
+      } else if (NOT_WHOLE.equals(e.getSQLState())) {
+        throw new ProblemException(
+            message, "The table awaits its resync.", "Leave out --no-wait, to wait for that.");
       }
       throw new ProblemException(List.of(Database.source(uri).cannotUse(e)));
     }

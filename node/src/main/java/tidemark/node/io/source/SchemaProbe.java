@@ -59,6 +59,10 @@ public final class SchemaProbe {
     notes = new SourceNotes(session, slot);
   }
 
+  public ResyncNotes resyncNotes() throws SQLException {
+    return new ResyncNotes(checked(), objectsSchema);
+  }
+
   /**
    * Returns whether the source had another selection. The tables that join or leave are announced
    * in the same transaction, before any other description can go by the new selection. So they all

@@ -235,6 +235,10 @@ public final class TableResyncSource {
     return SourceObjects.announce(checked(), objectsSchema, message);
   }
 
+  public ResyncNotes notes() throws SQLException {
+    return new ResyncNotes(checked(), objectsSchema);
+  }
+
   /** The table of this name, and all below it. Empty if there is none. */
   public List<Integer> tablesUnder(String name) throws SQLException {
     return checked()

@@ -56,6 +56,7 @@ final class SchemaComparison {
   private final Source source;
   private final Source.Slot slot;
   private final CaptureLoop captureLoop;
+  private final ResyncNoter noter;
   private final CaptureWarnings warnings;
   private final Optional<Supplier<TableSelection>> configured;
 
@@ -74,12 +75,14 @@ final class SchemaComparison {
       Source source,
       Source.Slot slot,
       CaptureLoop captureLoop,
+      ResyncNoter noter,
       Optional<Supplier<TableSelection>> configured,
       CaptureWarnings warnings) {
     this.warnings = warnings;
     this.source = source;
     this.slot = slot;
     this.captureLoop = captureLoop;
+    this.noter = noter;
     this.configured = configured;
     lastConfigured = configured.map(Supplier::get);
   }
@@ -94,6 +97,7 @@ final class SchemaComparison {
         for (long opened = System.nanoTime(); isWithin(SESSION_LIFE, opened); ) {
           select(probe.get());
           retryPublishing(probe.get());
+          noter.update(probe.get().resyncNotes());
           Duration pause = compare(probe.get()).multipliedBy(PAUSE_FACTOR);
           for (long since = System.nanoTime();
               isWithin(SHORTEST_INTERVAL, since) || isWithin(pause, since); ) {

@@ -58,6 +58,7 @@ final class TableResyncScheduler {
   private final Source.Slot slot;
   private final ResyncRecord resyncRecord;
   private final CaptureLoop captureLoop;
+  private final ResyncNoter noter;
   private final CaptureWarnings warnings;
   private final Map<Integer, TableResync> closed = new LinkedHashMap<>();
   private Catalog observed = Catalog.EMPTY;
@@ -67,11 +68,13 @@ final class TableResyncScheduler {
       Source.Slot slot,
       ResyncRecord resyncRecord,
       CaptureLoop captureLoop,
+      ResyncNoter noter,
       CaptureWarnings warnings) {
     this.config = config;
     this.slot = slot;
     this.resyncRecord = resyncRecord;
     this.captureLoop = captureLoop;
+    this.noter = noter;
     this.warnings = warnings;
   }
 
@@ -79,6 +82,7 @@ final class TableResyncScheduler {
     // An Open is safe only on a session that is older than its snapshot: in between, the source
     // might have crashed and lost commits that the snapshot saw.
     closed.values().forEach(TableResync::restart);
+    noter.restart();
     for (; ; Thread.sleep(LONGEST_POLL_MILLIS)) {
       if (hasWork()) {
         try (Scope scope = new Scope()) {
@@ -99,7 +103,12 @@ final class TableResyncScheduler {
             resyncRecord,
             new TableResyncWorker(scope, config, slot, captureLoop, SMALL_LOCK_TIMEOUT),
             new TableResyncWorker(scope, config, slot, captureLoop, LARGE_LOCK_TIMEOUT));
+    Map<Integer, ClosureReason> noted = Map.of();
     for (long poll = SHORTEST_POLL_MILLIS; hasWork(); Thread.sleep(poll)) {
+      if (!observed.closed().equals(noted)) {
+        noted = observed.closed();
+        noter.update(resyncSource.notes());
+      }
       List<TableResync.Step> before = steps();
       lookAtWriters(resyncSource);
       for (TableResync table : closed.values()) {
@@ -180,6 +189,7 @@ final class TableResyncScheduler {
     if (!group.stream().allMatch(TableResync::awaitsItsGroup)) {
       Lsn rowsEnd = group.stream().map(TableResync::rowsEnd).reduce(Lsn.ZERO, Lsn::max);
       long queues = resyncRecord.markSafe(rowsEnd);
+      noter.beforeOpening(group, resyncSource.notes());
       Lsn commit =
           resyncSource.announce(
               SchemaChange.OpenSeveral.of(

@@ -228,6 +228,16 @@ BEGIN
           false)
         FROM unnest(_described._unprepared) id;
       END LOOP;
+      IF _installed AND tg_event <> 'sql_drop'
+          AND (tg_tag IN ('CREATE TABLE AS', 'SELECT INTO') OR current_setting('{name}.rewritten', true) <> '') THEN
+        PERFORM {name}.note_lost_rows(oid) FROM pg_class c
+        WHERE oid = ANY (CASE tg_tag
+            WHEN 'CREATE TABLE AS' THEN _named WHEN 'SELECT INTO' THEN _named
+            ELSE string_to_array(current_setting('{name}.rewritten', true), ',')::oid[] END)
+          AND CASE WHEN oid = ANY (_exclusive) THEN {kind} = 'TABLE' AND pg_relation_size(oid) > 0 END
+        LIMIT 1;
+        PERFORM set_config('{name}.rewritten', '', true);
+      END IF;
       _relations := _described._relations;
       _roots := _described._roots;
       _types := _types || _described._row_types;

@@ -14,6 +14,8 @@ BEGIN
     RAISE 'a cut-off cannot be kept for %', keep USING ERRCODE = '22023', HINT = 'Give between a second and 100 years.';
   ELSIF set_config('{name}.cutoffs', calls::text, true)::int > 100 THEN
     RAISE 'a transaction can create or drop at most 100 cut-offs' USING ERRCODE = '54000';
+  ELSIF keep IS NOT NULL AND NOT moves_no_name THEN
+    PERFORM {name}.require_whole_cutoff(name); -- The command names a later commit instead.
   END IF;
   PERFORM {name}.announce('Cutoff', json_build_object(
     'name', name, 'moves_no_name', moves_no_name, 'created_micros', (extract(epoch FROM moment) * 1e6)::int8,

@@ -60,6 +60,8 @@ BEGIN
      WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock'), $1, $2);
 END $body$;
 
+{owed_resyncs}
+
 {cutoff}
 
 -- The selection of tables ---------------------------------------------------------------------------------------------
@@ -155,6 +157,9 @@ CREATE SEQUENCE {name}_notes.waited_until MINVALUE 0;
 CREATE SEQUENCE {name}_notes.attempt MINVALUE 0;
 -- The event trigger sets this one; see report-unpublished-drops.sql.
 CREATE SEQUENCE {name}_notes.unpublished_drop MINVALUE 0;
+-- These two hold an OID, and also fall; see owed-resyncs.sql.
+CREATE SEQUENCE {name}_notes.resyncing MINVALUE 0;
+CREATE SEQUENCE {name}_notes.lost_rows MINVALUE 0;
 {make_notes_private}
 GRANT USAGE ON SCHEMA {name}_notes TO PUBLIC;
 GRANT SELECT ON ALL SEQUENCES IN SCHEMA {name}_notes TO PUBLIC;

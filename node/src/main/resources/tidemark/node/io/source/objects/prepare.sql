@@ -36,6 +36,9 @@ BEGIN
   IF t.note IS NOT NULL AND t.relreplident = 'f' AND t.has_primary_key AND t.selected THEN
     -- It was keyless when it was published, as it is in most migrations for a moment.
     PERFORM {name}.set_identity($1, 'DEFAULT', nullif(t.note, 'DEFAULT'), $3);
+    IF t.published AND NOT $3 AND pg_relation_size($1) > 0 THEN
+      PERFORM {name}.note_lost_rows(indexrelid) FROM pg_index WHERE indrelid = $1 AND indisprimary AND {is_own_row};
+    END IF;
     wanted := t.published OR $2;
   ELSIF t.published AND NOT wanted AND ($3 OR NOT t.publishable) THEN
     PERFORM {name}.unpublish($1, $3);

@@ -1,0 +1,69 @@
+-- A cut-off lacks a table that awaits its resync, so the source keeps two notes by which to refuse one; see OwedResyncs.
+-- Capture writes "resyncing". The triggers write "lost_rows", for the time until capture has read their commit.
+
+-- Returns the note $1 as it was, and sets it to $2 unless that is null. It is null if the note cannot be had at once.
+CREATE FUNCTION {name}.swap_note(text, oid) RETURNS oid
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS $body$
+DECLARE
+  note regclass;
+  was oid;
+BEGIN
+  -- Once the notes' schema has been dropped, others can make one of its name.
+  SELECT oid INTO STRICT note FROM pg_class
+  WHERE oid = to_regclass(format('{name}_notes.%I', $1)) AND pg_has_role(relowner, current_user, 'MEMBER');
+  was := coalesce(pg_sequence_last_value(note), 0) & 4294967295;
+  IF $2 <> was THEN
+    PERFORM setval(note, $2::int8);
+  END IF;
+  RAISE SQLSTATE 'TM000'; -- Releases the lock. A rollback does not undo setval.
+EXCEPTION WHEN OTHERS THEN
+  RETURN was;
+END $body$;
+
+-- The table that "lost_rows" names, by its new file or by that of its new primary key. A rollback takes those away.
+CREATE FUNCTION {name}.table_with_lost_rows(OUT id oid, OUT filenode oid, OUT key_version int8)
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  file oid := {name}.swap_note('lost_rows', NULL);
+BEGIN
+  IF file <> 0 THEN
+    SELECT c.oid, c.relfilenode, {key_version} INTO id, filenode, key_version
+    FROM pg_class noted, pg_class c
+    WHERE noted.relfilenode = file
+      AND c.oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = noted.oid AND indisprimary), noted.oid)
+      AND {kind} = 'TABLE';
+  END IF;
+END $body$;
+
+-- For a trigger whose command has left the relation $1 with rows that the WAL does not show: a table, or its new key.
+CREATE FUNCTION {name}.note_lost_rows(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  IF ({name}.table_with_lost_rows()).id IS NULL THEN
+    PERFORM {name}.swap_note('lost_rows', pg_relation_filenode($1));
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  NULL; -- The user's command must not fail for that.
+END $body$;
+
+-- Notes that the table $1 awaits its resync, or none. With $2, capture has read the commit that "lost_rows" is about.
+CREATE FUNCTION {name}.note_resyncing(oid, boolean) RETURNS void
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  IF {name}.swap_note('resyncing', $1) IS NOT NULL AND $2 THEN
+    PERFORM {name}.swap_note('lost_rows', 0);
+  END IF;
+END $body$;
+
+-- Fails if a cut-off of the name $1 is known to lack a table. The notes are read in the opposite order of their writing.
+CREATE FUNCTION {name}.require_whole_cutoff(text) RETURNS void
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  lacking regclass := coalesce(({name}.table_with_lost_rows()).id, {name}.swap_note('resyncing', NULL), 0);
+BEGIN
+  IF pg_relation_filenode(lacking) IS NOT NULL AND {name}.is_selected(lacking) AND {is_installed} THEN
+    RAISE 'cut-off "%" would lack table %', $1, lacking USING ERRCODE = '55000',
+      DETAIL = 'The table awaits its resync, as after CREATE TABLE AS, a rewrite or a new key.',
+      HINT = 'Commit such a change first, and create the cut-off once "tidemark wait --whole" has returned. '
+        'Or give a new table its key before its rows, or name the table in "exclude".';
+  END IF;
+END $body$;
