@@ -37,7 +37,6 @@ None was measured.
 `roles.sql` asked `pg_has_role()`, which goes by a cache. A commit is visible just before its invalidations are sent, so a reading at that moment could have the new fingerprint and the old memberships, and would be kept.
 That is from reading PostgreSQL's code. A look comes at just that moment, so the query now goes by the catalog's rows alone.
 
-## Not done
+## Owners
 
-- **Owners.** A look sees that a table has another owner, but not whether a report of that lies in the backlog. Acting early would refuse the former owner before an ordinary `ALTER TABLE ... OWNER TO` is published.
-  So [`REASSIGN OWNED` is still late](bugs/a-former-owner-reads-later-commits.md).
+They go the same way, as [ranges of OIDs](bugs/a-former-owner-reads-later-commits.md). They grant nothing early: a server only refuses a role that has lost what it still owns there.

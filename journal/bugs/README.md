@@ -19,7 +19,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
-| Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
 | Stop | [A column with `COLLATE "default"` conflicts with another collation on a head](default-collation-conflicts-on-a-head.md) |
 | Stop | [A copy that capture missed on its return needs an operator, if it must be rebuilt before it has caught up](a-copy-that-capture-missed-on-its-return-needs-an-operator.md) |
@@ -497,6 +496,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A reader's function with a low cost was called for unpublished rows](readers-function-sees-unpublished-rows.md) |
 | Security | [A reader's grant passed to another table in a full resync](a-grant-passed-to-another-table-in-a-full-resync.md) |
 | Security | [A reading that was stored late brought back the roles of its time](a-late-reading-brought-back-old-roles.md) |
+| Security | [A renamed schema is open to roles that the source keeps out](a-renamed-schema-is-open-to-everyone.md) |
 | Security | [A replica user's function ran with Tidemark's rights](a-replica-users-function-ran-with-tidemarks-rights.md) |
 | Security | [A resync of everything turned a user's view into a table's, with that user's grants](resync-of-all-took-over-a-users-view.md) |
 | Security | [A revoked intermediate authority was accepted if `root.crt` had it](a-revoked-intermediate-in-root-crt-was-accepted.md) |
@@ -529,6 +529,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A user's view was given a table's rows, and kept its grants](a-users-view-was-given-a-tables-rows.md) |
 | Security | [A view made the event trigger lock any table for an ordinary role](a-view-made-the-trigger-lock-any-table.md) |
 | Security | [A view that was made on a placeholder never worked, and without a superuser a REVOKE on one was lost](privileges-do-not-pass-through-a-placeholder.md) |
+| Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
 | Security | [After a full resync, anyone could read a table that had a kept name](table-that-took-a-kept-name-was-public.md) |
 | Security | [After a lost source, a promotion made a grant that had been revoked](promotion-made-a-grant-that-had-been-revoked.md) |
 | Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |

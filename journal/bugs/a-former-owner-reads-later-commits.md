@@ -1,20 +1,27 @@
 # After REASSIGN OWNED, the former owner reads later commits for some seconds
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** An independent check of the limits that the project's notes admit.
 
-**How it showed.** The former owner read hidden rows of later commits for up to 4.3 s. A role that gets a renamed owner's name has as long.
+**How it showed.** The former owner read hidden rows of later commits for up to 4.3 s. A role that got a renamed owner's name had as long.
 
 **Cause.** Neither fires an event trigger. Owners are part of the definitions, so they arrive with the next reading, and rows do not wait for that. A copy that capture cannot reach gets no reading.
 
-**What was tried.** Nothing was built. [The way of the roles](../roles-before-commits.md#not-done) does not fit, since it takes effect early. These were designed too:
-- Each role's oldest object, among the roles. That is cheap, and shows that a role has lost all, but not whether those were dropped. A paused site would refuse the owner of a table that was dropped by mistake.
-- Closing the tables, as for other DDL without a trigger. `REASSIGN OWNED` would then resync a whole database, and views and routines would not be covered.
-- Publishing nothing between the look that finds another owner and the next reading. A source that is lost then would keep commits from readers for good.
+**Fix.** [The roles](../roles-before-commits.md), which come before any later commit, now say who owns the tables and schemas that were altered last, and what each owner has held longest (`owners.sql`).
+A look that has scanned the catalogs reads that again. Where a server's definitions give one of those to another role, that role and its members get 40001 until the two agree (`former-owners.sql`).
+A role that keeps something from before the change is not refused: that was `ALTER ... OWNER TO`, which comes with its commit. Nor is a member of the new owner.
+Capture remembers nothing, so this also covers what happened while it was down.
 
-What is left to try: the physical decoder follows `pg_class`, and could put a change of owners into the stream at its commit, for `DefinitionReplay` to rewrite owners and grants by. That needs a new kind of barrier, and leaves logical decoding as it is.
+**What was designed, and not built.**
+- Each role's oldest object alone. That shows that a role has lost all, but not whether those were dropped. A paused site would refuse the owner of a table that was dropped by mistake.
+- Comparing with what the last look saw. That misses a role which gains and loses its tables while capture is down.
+- Closing the tables, as for other DDL without a trigger. `REASSIGN OWNED` would then resync a whole database.
+- Publishing nothing until the next reading. A source that is lost then would keep commits from readers for good.
+- A barrier from the physical decoder, which leaves logical decoding as it is.
 
-**How to avoid it.** Use `ALTER TABLE ... OWNER TO`, which arrives with its commit.
+**Cost.** The former owner gets 40001 for up to 6 s. On a site that lags or is paused it gets that early, and so does a role that gives its last table away by `ALTER TABLE`.
+Each look after DDL joins `pg_class`, `pg_type` and `pg_depend` once more, and a rename or a change of a schema writes the roles to ZooKeeper. None of that was measured.
+The ranges are the 500 latest. A role that owned only views and routines is not refused: those go on with its own rights until the reading.
 
-**Test.** `former_owner_reads_later_rows` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `ChangedRolesTest.aFormerOwnerReadsNoLaterCommit` and the three after it, also on a head.

@@ -1,6 +1,7 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.Connection;
@@ -485,6 +486,37 @@ class ReplacedObjectsTest {
 
     assertThat(meanwhile).isEqualTo("42P01");
     bank.await("app", "TABLE found", "f");
+  }
+
+  @Test
+  void aReadersOwnSearchIsRefusedUntilTheReplicaHasTheSourcesDictionary() {
+    String alter = "ALTER TEXT SEARCH DICTIONARY spanish_stem (StopWords)";
+    String search = "SELECT length(to_tsvector('spanish', body)) FROM letters";
+    bank.migrate(
+        "CREATE TABLE letters AS SELECT 'el banco' AS body; GRANT SELECT ON letters TO analyst");
+    build(
+        """
+        CREATE FUNCTION terms(text) RETURNS int RETURN length(to_tsvector('spanish', $1));
+        CREATE VIEW "Letter's terms" AS SELECT terms(body) FROM letters
+        """);
+
+    bank.migrate("RESET ROLE; " + alter);
+    try {
+      for (String query :
+          List.of(search, "TABLE \"Letter's terms\"", "PREPARE p AS " + search + "; EXECUTE p")) {
+        assertThat(bank.as("analyst", query)).as(query).isEqualTo("55000");
+      }
+      assertThat(bank.as("analyst", "TABLE letters")).isEqualTo("el banco");
+      assertThat(finish(bank.replication().cluster().command("check"), 0))
+          .contains("searches text otherwise than the source", "spanish_stem");
+      bank.replication()
+          .awaitRows(
+              bank.replica(), "SELECT warnings::text ~ 'spanish_stem' FROM tidemark.status", "t");
+    } finally {
+      bank.replica().execute(alter);
+    }
+
+    bank.await("analyst", search, "2");
   }
 
   @Test

@@ -2,8 +2,10 @@ package tidemark.it.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import tidemark.it.fixture.Logins;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.OwnRoles;
 import tidemark.it.fixture.Replication;
@@ -114,6 +117,97 @@ class ChangedRolesTest {
       assertThat(bank.as("ida", "SELECT max(id) FROM salaries NATURAL JOIN bonuses"))
           .isEqualTo(Integer.toString(id));
     }
+  }
+
+  @Test
+  void aFormerOwnerReadsNoLaterCommit() throws SQLException {
+    createRole("olga", "");
+    createRole("deputy", "IN ROLE olga");
+    createRole("successor", "");
+    bank.migrate(LIMITED.formatted("loans") + ";" + LIMITED.formatted("drafts"));
+    bank.migrate("RESET ROLE; ALTER TABLE drafts OWNER TO olga; ALTER TABLE loans OWNER TO olga");
+    assertThat(bank.as("deputy", "SELECT max(id) FROM loans")).isEqualTo("2");
+
+    try (OpenTransaction late = keepReadingsAway()) {
+      bank.migrate(
+          "RESET ROLE; REASSIGN OWNED BY olga TO successor; ALTER TABLE drafts OWNER TO olga");
+      bank.migrate("RESET ROLE; INSERT INTO loans VALUES (3)");
+
+      assertThat(atOnce("olga", "SELECT max(id) FROM loans")).isIn("1", "40001");
+      assertThat(atOnce("deputy", "SELECT max(id) FROM loans")).isIn("1", "40001");
+      assertThat(bank.as("app", "SELECT max(id) FROM loans")).isEqualTo("1");
+      late.execute("ROLLBACK");
+    }
+
+    bank.await("olga", "SELECT max(l.id) || ' ' || max(d.id) FROM loans l, drafts d", "1 2");
+    assertThat(bank.as("successor", "SELECT max(id) FROM loans")).isEqualTo("3");
+  }
+
+  @Test
+  void aRoleThatHandsOverInTheTransactionThatCreatesReadsNothingAsTheOwner() throws SQLException {
+    createRole("migrator", "IN ROLE app");
+    try (OpenTransaction late = keepReadingsAway()) {
+      bank.migrate(
+          "SET ROLE migrator; %s; RESET ROLE; REASSIGN OWNED BY migrator TO postgres"
+              .formatted(LIMITED.formatted("claims")));
+
+      assertThat(atOnce("migrator", "SELECT max(id) FROM claims")).isIn("1", "40001");
+      late.execute("ROLLBACK");
+    }
+
+    bank.await("migrator", "SELECT max(id) FROM claims", "1");
+  }
+
+  @Test
+  void aRoleThatGetsAnOwnersNameDoesNotGetItsRows() throws SQLException {
+    createRole("eve", "");
+    createRole("paula", "");
+    bank.migrate(LIMITED.formatted("notes") + ";" + LIMITED.formatted("fees"));
+    bank.migrate("RESET ROLE; ALTER TABLE notes OWNER TO eve");
+    bank.migrate("RESET ROLE; ALTER TABLE fees OWNER TO paula");
+
+    try (OpenTransaction late = keepReadingsAway()) {
+      bank.onBoth("ALTER ROLE paula RENAME TO pauline; ALTER ROLE eve RENAME TO paula");
+      bank.migrate("RESET ROLE; INSERT INTO fees VALUES (3)");
+
+      assertThat(atOnce("paula", "SELECT max(id) FROM fees")).isIn("1", "40001");
+      late.execute("ROLLBACK");
+    }
+
+    bank.await("paula", "SELECT max(f.id) || ' ' || max(n.id) FROM fees f, notes n", "1 2");
+  }
+
+  @Test
+  void anOwnerThatDropsOrGivesAwayOneTableStillReadsAPausedSite() {
+    createRole("quinn", "");
+    createRole("taker", "");
+    for (String table : new String[] {"first", "second", "third"}) {
+      bank.migrate(
+          LIMITED.formatted(table) + "; RESET ROLE; ALTER TABLE " + table + " OWNER TO quinn");
+    }
+
+    finish(bank.replication().cluster().command("pause"), 0);
+    try {
+      bank.source().execute("DROP TABLE first", "ALTER TABLE third OWNER TO taker");
+      createRole("latecomer", "");
+
+      assertThat(bank.as("quinn", "SELECT max(id) FROM first NATURAL JOIN second")).isEqualTo("2");
+    } finally {
+      finish(bank.replication().cluster().command("resume"), 0);
+    }
+  }
+
+  private String atOnce(String role, String query) throws SQLException {
+    try (Connection reader = Logins.connect(role, bank.replica())) {
+      return Logins.answer(reader, query);
+    }
+  }
+
+  /** Readings of the definitions are what brings the changes that fire no event trigger. */
+  private OpenTransaction keepReadingsAway() throws SQLException {
+    return OpenTransaction.on(
+        bank.site().servers().get(bank.site().servers().size() - 1).database(),
+        "BEGIN READ WRITE; LOCK tidemark.definitions IN SHARE MODE");
   }
 
   @Test

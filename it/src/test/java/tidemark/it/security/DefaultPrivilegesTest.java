@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -51,7 +53,7 @@ class DefaultPrivilegesTest {
           "USAGE on tidemark(_portions)? to PUBLIC",
           "SELECT on tidemark.(consistent|serving|progress|tags|quarantined|fenced|lease|lease_end) to PUBLIC",
           "SELECT on tidemark.(source_roles|extra_memberships|not_carried|replaced_views|filter_versions|carried_views|cutoffs|pins|lsn_offset|unfollowed) to PUBLIC",
-          "SELECT on tidemark.(namesakes|doubtful_role|displaced|contested_names) to PUBLIC",
+          "SELECT on tidemark.(namesakes|doubtful_role|displaced|contested_names|former_owners|unlike_text_search) to PUBLIC",
           "SELECT on tidemark_data.(plan_for_each_role|cursor_start) to PUBLIC",
           "SELECT on tidemark_portions.\\w+ to PUBLIC",
           "SELECT on tidemark.(promotion|promotion_step|ddl_depth) to pg_database_owner",
@@ -123,11 +125,12 @@ class DefaultPrivilegesTest {
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
-  void usageDoesNotPassAlongAChainOfRenames(Pairing pairing) {
+  void usageDoesNotPassAlongAChainOfRenames(Pairing pairing) throws SQLException {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(
         "CREATE SCHEMA open; CREATE TABLE open.t (id int)",
-        "CREATE SCHEMA secret; CREATE TABLE secret.t (id int)");
+        "CREATE SCHEMA secret; CREATE TABLE secret.t (id int)",
+        "ALTER SCHEMA public RENAME TO common; CREATE TABLE common.t (id int)");
     try (Pairing.Running running = pairing.start(source)) {
       Replication replication = running.replication();
       Database replica = replication.replica();
@@ -138,6 +141,30 @@ class DefaultPrivilegesTest {
       assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT 'secret.t'::regclass")).isEmpty();
       assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT 'vault.t'::regclass"))
           .isEqualTo("42501");
+
+      // The replica's "public" is open to all, though the source has had none of that name.
+      replication.assertSameAfter("ALTER SCHEMA vault RENAME TO public");
+      String everyones =
+          "SELECT nspname FROM pg_namespace WHERE nspname !~ '^(pg_|tidemark|information)'"
+              + " AND has_schema_privilege('public', oid, 'USAGE')";
+      assertThat(replica.rows(everyones)).containsExactly("common");
+
+      // A single server makes a new name ahead of the grants, which wait here for their LSN.
+      try (OpenTransaction late =
+          OpenTransaction.on(replica, "BEGIN READ WRITE; LOCK tidemark.unfollowed IN SHARE MODE")) {
+        source.execute(
+            "ALTER SCHEMA common RENAME TO aside", "ALTER SCHEMA aside RENAME TO shared");
+        Replication.eventually(
+            () ->
+                assertThat(
+                        replica.value(
+                            "SELECT to_regnamespace('shared') IS NOT NULL OR to_regclass('tidemark_data.head') IS NOT NULL"))
+                    .isEqualTo("t"));
+        late.execute("ROLLBACK");
+      }
+      source.execute("ALTER SCHEMA public RENAME TO aside");
+      replication.assertSame();
+      assertThat(replica.rows(everyones)).containsExactly("shared");
     }
   }
 

@@ -29,6 +29,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.definitions.TextSearch;
 import tidemark.node.io.promotion.PromotionReadiness;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ReplicaSuitability;
@@ -82,6 +83,7 @@ public record CheckFindings(
     private final List<Server> servers = new ArrayList<>();
     private final Set<Problem> errors = new LinkedHashSet<>();
     private final Set<Problem> warnings = new LinkedHashSet<>();
+    private TextSearch textSearch = TextSearch.UNALTERED;
     private Catalog sourceCatalog = Catalog.EMPTY;
     private Optional<List<String>> replicatorsOnSource = Optional.empty();
     private boolean setUp;
@@ -142,6 +144,7 @@ public record CheckFindings(
                 session.queryBoolean("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"));
         checkIsAnother(uri, session);
         look.at(scope, session);
+        textSearch.differenceOn(session, "the " + role + " at " + uri).ifPresent(warnings::add);
         if (!role.equals("source") && session.hasRelation("tidemark.not_carried")) {
           NotCarried.on(session, "the " + role).ifPresent(warnings::add);
         }
@@ -171,6 +174,7 @@ public record CheckFindings(
     private void source(Scope scope, Session session) throws SQLException {
       warnings.addAll(Source.of(config).advice(scope));
       warnings.addAll(SequenceAdvice.warnings(session));
+      textSearch = TextSearch.ofSource(session);
 
       replicatorsOnSource =
           Optional.of(

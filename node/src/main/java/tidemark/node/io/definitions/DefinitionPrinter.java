@@ -122,7 +122,13 @@ public record DefinitionPrinter(Session source, long maxBytes) {
     values.put(
         "bindings",
         Sql.load(DefinitionPrinter.class, "bindings.sql")
-            + (withRest ? "\n" + Sql.load(DefinitionPrinter.class, "rest-bindings.sql") : ""));
+            + (withRest
+                ? "\n"
+                    + Sql.template(
+                        DefinitionPrinter.class,
+                        "rest-bindings.sql",
+                        Map.of("text_search", TextSearch.QUERY))
+                : ""));
     values.put("longest", Integer.toString(longest));
     values.put("too_long", tooLong(longest));
     return Sql.template(DefinitionPrinter.class, "definitions.sql", values);

@@ -33,10 +33,10 @@ public final class RoleRecorder {
 
   /** Returns once the record has the roles of a time since the call. */
   public void refresh(SourceRoles source) throws Exception {
-    long before;
+    RoleSet before;
     do {
-      before = latest.version();
-    } while (!replace(before, source.read()));
+      before = latest;
+    } while (!replace(before.version(), source.read(before.json())));
   }
 
   /** False if another set has been recorded meanwhile, which may be the later one. */

@@ -8,8 +8,8 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.UnconvertedText;
 
 /**
- * Reads the source's roles, with the memberships and settings by which its policies go. Changing
- * those fires no event trigger.
+ * Reads the source's roles, with the memberships and settings by which its policies go, and what
+ * they own. Changing those may fire no event trigger.
  */
 public final class SourceRoles {
   /** Of a reading that a copy has stored, which keeps only the latest roles. */
@@ -26,12 +26,16 @@ public final class SourceRoles {
       """;
 
   private static final String ROLES = Sql.load(SourceRoles.class, "roles.sql");
+  private static final String OWNERS = Sql.load(SourceRoles.class, "owners.sql");
+  private static final String OWNERS_DIGEST =
+      "SELECT md5(concat(array_agg(owned ORDER BY owner))) FROM (%s) owned".formatted(OWNERS);
 
   private static final String UTF8_IN_HEX =
       "^(?:[0-7].|(?:c[2-9a-f]|d.|e0[ab].|ed[89].|(?:e[1-9abcef]|f0[9ab].|f[1-3][89ab].|f48.)[89ab].)[89ab].)*$";
 
   private final Session source;
   private String fingerprint = "";
+  private String ownersDigest = "";
   private String roles = UNKNOWN;
 
   public SourceRoles(Session source) {
@@ -48,6 +52,8 @@ public final class SourceRoles {
               DatabaseSettings.NAMES,
               "files",
               DatabaseSettings.files(source),
+              "owners",
+              OWNERS,
               "legible_name",
               legible("rolname::text"),
               "legible_setting",
@@ -56,6 +62,23 @@ public final class SourceRoles {
       fingerprint = now;
     }
     return roles;
+  }
+
+  /** As {@link #read()}, but anew if that would differ from what another session has read. */
+  String read(String recorded) throws SQLException {
+    if (!roles.equals(recorded)) {
+      fingerprint = "";
+    }
+    return read();
+  }
+
+  /** The owners take a scan, so the fingerprint lacks them. This is for after any DDL. */
+  public void lookAtOwners() throws SQLException {
+    String now = source.text(OWNERS_DIGEST);
+    if (!now.equals(ownersDigest)) {
+      fingerprint = "";
+      ownersDigest = now;
+    }
   }
 
   /**

@@ -77,7 +77,9 @@ public final class StoredDefinitions implements DefinitionStore {
   public RoleSet roles() throws SQLException {
     return copy.first(
             "SELECT queues, version, (SELECT coalesce(json_agg(r ORDER BY name), '[]') FROM"
-                + " tidemark.source_roles r) FROM tidemark_data.role_set",
+                + " (SELECT * FROM tidemark.source_roles"
+                + " LEFT JOIN jsonb_each(owned) each(name, owns) USING (name)) r)"
+                + " FROM tidemark_data.role_set",
             row -> new RoleSet(row.getLong(1), row.getLong(2), row.getString(3)))
         .orElse(RoleSet.NONE);
   }

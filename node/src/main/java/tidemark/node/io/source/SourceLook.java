@@ -28,6 +28,7 @@ public final class SourceLook {
   private final SequenceLook sequences;
   private final SourceRoles roles;
   private String rolesFingerprint = "";
+  private boolean mayHaveOtherOwners = true;
   private Optional<Boolean> hasUnloggedSequence = Optional.empty();
   private Lsn notedCommits = Lsn.ZERO;
 
@@ -54,8 +55,12 @@ public final class SourceLook {
     return sequences.take();
   }
 
-  /** Has the roles recorded, if the last {@link #take} has found them changed. */
+  /** Has the roles recorded, if the last {@link #take} or a scan has found them changed. */
   public void recordRoles(RoleRecorder recorder) throws Exception {
+    if (mayHaveOtherOwners) {
+      roles.lookAtOwners();
+      mayHaveOtherOwners = false;
+    }
     if (!roles.hasRead(rolesFingerprint)) {
       recorder.refresh(roles);
     }
@@ -74,12 +79,14 @@ public final class SourceLook {
   public QuickVersions versions() throws SQLException {
     QuickVersions versions = tripwire.versions();
     hasUnloggedSequence = hasUnloggedSequence.filter(known -> !hasScanned());
+    mayHaveOtherOwners |= hasScanned();
     return versions;
   }
 
   /** They have the DDL of all transactions that are visible. */
   public QuickVersions scanVersions() throws SQLException {
     hasUnloggedSequence = Optional.empty();
+    mayHaveOtherOwners = true;
     return tripwire.scan();
   }
 

@@ -52,17 +52,4 @@ FROM (
   ) own(id, word, name)
 WHERE id NOT IN (TABLE foreign_to_us)
 UNION ALL
--- A built-in one has a dictionary for 19 kinds of tokens, and is older than information_schema unless it has been altered.
-SELECT 0, oid, 'PREREQUISITE', oid::regconfig::text, '',
-  coalesce(
-    (SELECT md5(string_agg(concat_ws(' ', maptokentype, mapdict::regdictionary), ',' ORDER BY maptokentype, mapseqno))
-      FROM pg_ts_config_map WHERE mapcfg = oid), ''),
-  '', 'TEXT SEARCH CONFIGURATION', ''
-FROM pg_ts_config
-WHERE oid < 16384 AND (
-  SELECT count(*) <> 19 OR max(xmin::text::int8) > (SELECT xmin::text::int8 FROM pg_type WHERE typname = 'sql_identifier' AND oid < 16384)
-  FROM pg_ts_config_map WHERE mapcfg = pg_ts_config.oid)
-UNION ALL
-SELECT 0, oid, 'PREREQUISITE', oid::regdictionary::text, '', md5(concat(dictinitoption)), '', 'TEXT SEARCH DICTIONARY', ''
-FROM pg_ts_dict
-WHERE xmin::text::int8 > (SELECT xmin::text::int8 FROM pg_type WHERE typname = 'sql_identifier' AND oid < 16384)
+SELECT 0, id, 'PREREQUISITE', name, '', digest, '', word, '' FROM ({text_search}) own WHERE is_altered

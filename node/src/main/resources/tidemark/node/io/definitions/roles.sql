@@ -44,9 +44,10 @@ SELECT json_agg(
   json_build_object(
     'name', rolname, 'id', oid, 'server_started', pg_postmaster_start_time(), 'superuser', rolsuper, 'bypasses_row_security', rolbypassrls,
     'member_of', coalesce(inherited, ARRAY[]::name[]), 'memberships', coalesce(memberships, jsonb_build_object()),
-    'settings', coalesce(settings, jsonb_build_object()))
+    'settings', coalesce(settings, jsonb_build_object()), 'owns', owns)
   ORDER BY oid)::text
 FROM (
     SELECT oid, rolname, rolsuper, rolbypassrls, inherited, memberships FROM named JOIN held USING (oid)
     UNION ALL SELECT 0, 'public', false, false, NULL, NULL) role
   LEFT JOIN (SELECT oid, jsonb_object_agg(name, fields) AS settings FROM setting GROUP BY oid) own USING (oid)
+  LEFT JOIN ({owners}) owned(oid, owns) USING (oid)

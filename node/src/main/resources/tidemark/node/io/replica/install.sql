@@ -239,6 +239,8 @@ BEGIN
       WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness) OR tidemark.is_own_restore()) THEN
     PERFORM tidemark.require_followed(above, below) FROM tidemark.unfollowed;
     PERFORM tidemark.admit_role(name) FROM tidemark.doubtful_role;
+    PERFORM tidemark.refuse_former_owner(role, heir) FROM tidemark.former_owners;
+    PERFORM tidemark.refuse_text_search(kind, name) FROM tidemark.unlike_text_search LIMIT 1;
     PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;
     RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.refuse_newer_plan() END;
   ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN

@@ -33,6 +33,8 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, "source-roles.sql")
         + Sql.load(ReaderSchema.class, "memberships.sql")
         + Sql.load(ReaderSchema.class, "lost-rights.sql")
+        + Sql.load(ReaderSchema.class, "former-owners.sql")
+        + Sql.load(ReaderSchema.class, "unlike-text-search.sql")
         + Sql.load(ReaderSchema.class, "former-definition.sql")
         + Sql.load(ReaderSchema.class, "followed.sql")
         + Sql.load(ReaderSchema.class, "access-lists.sql")

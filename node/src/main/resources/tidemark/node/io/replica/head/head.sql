@@ -164,6 +164,8 @@ BEGIN
   WHERE datname = current_database() AND datconnlimit > 0 AND datconnlimit < pg_stat_get_db_numbackends(oid);
   PERFORM tidemark.require_followed(above, below) FROM tidemark.unfollowed;
   PERFORM tidemark.admit_role(name) FROM tidemark.doubtful_role;
+  PERFORM tidemark.refuse_former_owner(role, heir) FROM tidemark.former_owners;
+  PERFORM tidemark.refuse_text_search(kind, name) FROM tidemark.unlike_text_search LIMIT 1;
   PERFORM tidemark.refuse_replaced_views() FROM tidemark.replaced_views WHERE now() <= noticed LIMIT 1;
   IF EXISTS (
     SELECT FROM tidemark.serving

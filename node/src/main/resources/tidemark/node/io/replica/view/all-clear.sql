@@ -18,7 +18,8 @@ BEGIN
         AND version = tidemark.database_version_planning())
     AND NOT EXISTS (TABLE tidemark.unfollowed) AND NOT EXISTS (TABLE tidemark.displaced)
     AND NOT EXISTS (SELECT FROM tidemark.replaced_views WHERE now() <= noticed) AND NOT EXISTS (SELECT FROM tidemark.quarantined)
-    AND NOT EXISTS (SELECT FROM tidemark.doubtful_role)
+    AND NOT EXISTS (SELECT FROM tidemark.doubtful_role) AND NOT EXISTS (TABLE tidemark.former_owners)
+    AND NOT EXISTS (TABLE tidemark.unlike_text_search)
   ORDER BY writer DESC LIMIT 1;
   RETURN seen >= floor AND NOT seen <@ tidemark.unguarded_lsns() AND coalesce(current_setting('tidemark.as_of', true), '') = ''
     AND current_setting('tidemark.confirmed', true) IS NULL;

@@ -60,9 +60,11 @@ BEGIN
     PERFORM tidemark_data.change_grants(f.kind, tidemark_data.present(f), f.granted, '[]');
     PERFORM tidemark_data.note_former_schema(f);
     UPDATE tidemark_data.followed SET made = NULL WHERE kind = 'SCHEMA' AND wanted ->> 'name' = f.made_name;
-  ELSIF f.made_name IS NULL AND has_schema_privilege('public', id, 'USAGE') AND NOT grants @> everyone THEN
+  END IF;
+  IF (f.made_name IS NULL OR f.made_name <> 'public' AND f.wanted ->> 'name' = 'public')
+    AND has_schema_privilege('public', id, 'USAGE') AND NOT grants @> everyone THEN
     -- Here it is open to all, as "public" is in a new database. Those whom the replica has granted a table stay in.
-    f.granted := everyone;
+    f.granted := f.granted || everyone;
     SELECT coalesce(jsonb_agg(DISTINCT tidemark_data.grant_to(grantee, '')), '[]') INTO f.own_grants
     FROM pg_class c
       LEFT JOIN (

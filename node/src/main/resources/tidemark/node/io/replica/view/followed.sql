@@ -40,6 +40,9 @@ SELECT 'name', format('%I.%I', schema, name), format('it was that of %I.%I; rena
 FROM tidemark.contested_names c
 WHERE EXISTS (SELECT FROM tidemark_data.followed WHERE kind = 'TABLE' AND wanted ->> 'name' = format('%I.%I', c.schema, c.name))
 UNION ALL
+SELECT kind, name, 'searches are refused until it is as on the source; alter it on every server of the site, and rebuild the indexes that use it'
+FROM tidemark.unlike_text_search
+UNION ALL
 SELECT 'grants to role', quote_ident(role),
   format('on the source it does not have these members; run on the replica: REVOKE %I FROM %s', role,
     string_agg(quote_ident(member), ', ' ORDER BY member))

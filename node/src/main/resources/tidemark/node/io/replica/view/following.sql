@@ -141,6 +141,7 @@ BEGIN
       AND made IS DISTINCT FROM to_regnamespace(wanted ->> 'name')::oid::text;
   END LOOP;
   UPDATE tidemark_data.role_set SET state = 'followed' WHERE state = 'due';
+  PERFORM tidemark_data.find_former_owners(), tidemark_data.find_unlike_text_search();
   PERFORM tidemark_data.drop_spent();
   RETURN tidemark_data.follow_stubs(most);
 END $$;

@@ -42,6 +42,7 @@ FROM pg_namespace n WHERE nspname IN ('tidemark', 'tidemark_data', 'tidemark_por
 GRANT SELECT ON tidemark.quarantined, tidemark.source_roles, tidemark.extra_memberships, tidemark.not_carried, tidemark.replaced_views,
   tidemark.filter_versions, tidemark.carried_views, tidemark.cutoffs, tidemark.pins, tidemark_data.plan_for_each_role TO PUBLIC;
 GRANT SELECT ON tidemark.lsn_offset, tidemark.unfollowed, tidemark_data.cursor_start TO PUBLIC;
+GRANT SELECT ON tidemark.former_owners, tidemark.unlike_text_search TO PUBLIC;
 GRANT SELECT ON tidemark.namesakes, tidemark.displaced, tidemark.contested_names, tidemark.doubtful_role, tidemark_data.as_owner_of_plans TO PUBLIC;
 -- These views name tables, hosts and sessions, so they are for those who may see pg_stat_activity.
 GRANT SELECT ON tidemark.status, tidemark.closed_tables, tidemark.channels, tidemark.nodes, tidemark.sites,

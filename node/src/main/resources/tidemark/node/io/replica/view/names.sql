@@ -124,7 +124,7 @@ BEGIN
   PERFORM set_config('tidemark.schema_versions', tidemark_data.schema_versions(names), true);
 END $$;
 
--- A schema that the source has renamed is a new one here, and gets the old one's USAGE. One that a user has made, granted
+-- A schema that the source has renamed is a new one here, and gets this USAGE of the old one's. One that a user has made, granted
 -- or put anything in is left as it is. A type may have had it made earlier.
 CREATE FUNCTION tidemark_data.pass_on_usage(usage aclitem[], new_name name) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
