@@ -54,12 +54,12 @@ def promotion_runs_a_function_whose_name_is_computed(rig):
 
 @expected_to_fail("ddl-that-cannot-be-printed-holds-back-the-grants", fails_with="accept-old-grants")
 @case()
-def rename_under_a_view_with_a_locked_table(rig):
-    """The view's table is locked from before its function's rename until the source is lost."""
+def move_under_a_view_with_a_locked_table(rig):
+    """The view's table is locked from before its function moves to another schema until the source is lost."""
     rig.follow("CREATE TABLE busy (id int PRIMARY KEY); CREATE FUNCTION rate() RETURNS int RETURN 1; CREATE VIEW pairs AS SELECT rate() FROM busy")
     await_text(rig, "tidemark.definitions", "pairs")
     with contextlib.closing(left_open(rig, "BEGIN; LOCK busy")):
-        rig.source.sql("ALTER FUNCTION rate RENAME TO price")
+        rig.source.sql("CREATE SCHEMA prices; ALTER FUNCTION rate SET SCHEMA prices")
         rig.goes_on()
         rig.kill()
     rig.source.stop()

@@ -127,6 +127,50 @@ class LastRevokeTest {
 
   @SideBySide
   @Test
+  void andThoseOfRoutinesAndTypesAlsoOnceAReadingHasPassedOverTheView() throws SQLException {
+    String owner = "owner_of_renamed_routines";
+    String views =
+        """
+        CREATE TABLE busy (id serial); CREATE ROLE %1$s; CREATE SCHEMA books AUTHORIZATION %1$s;
+        GRANT SELECT ON busy TO %1$s; SET ROLE %1$s;
+        CREATE TYPE books.side AS ENUM ('bid'); CREATE FUNCTION books.rate(books.side) RETURNS int RETURN 2;
+        CREATE VIEW books.bids AS SELECT books.rate('bid') + count(*) AS bid FROM busy;
+        GRANT USAGE ON SCHEMA books TO pg_monitor; GRANT SELECT ON books.bids TO pg_monitor; RESET ROLE
+        """;
+    try (Replication replication = Replication.of(SCHEMA, views.formatted(owner))) {
+      Database source = replication.source();
+      Database replica = replication.replica();
+      replication.catchUp();
+      awaitDefinitions(replication, replica);
+      try (OpenTransaction unused = OpenTransaction.on(source, "BEGIN; LOCK busy")) {
+        source.execute(
+            "ALTER FUNCTION books.rate RENAME TO \"Old rate\"",
+            "ALTER TYPE books.side RENAME TO direction",
+            "SET ROLE %s; CREATE FUNCTION books.rate(books.direction) RETURNS int RETURN 3; RESET ROLE"
+                .formatted(owner));
+        for (String word : List.of("first", "second")) {
+          source.execute("COMMENT ON TABLE cards IS 'the %s reading'".formatted(word));
+          replication.awaitRows(
+              replica,
+              "SELECT bool_or(body ~ 'the %s reading') FROM tidemark.definitions".formatted(word),
+              "t");
+        }
+        replication.catchUp();
+        replication.run().kill();
+      }
+
+      assertThat(
+              promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri())
+                  .leftOut())
+          .isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE books.bids")).isEmpty();
+      assertThat(replica.rows("TABLE books.bids")).containsExactly("2");
+      Promotions.assertSameSchema(replica, source);
+    }
+  }
+
+  @SideBySide
+  @Test
   void afterDdlThatCouldNotBePrintedTheGrantsWaitForTheOperator() throws SQLException {
     try (Replication replication = Replication.of(SCHEMA)) {
       PromotionReport report = promoteAfterUnread(replication, UNKNOWN_DDL);

@@ -3,6 +3,7 @@ package tidemark.node.io.definitions;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,6 +52,12 @@ public final class DefinitionReplay {
               .thenComparing(item -> item.get("role").asText()));
 
   private static final List<String> WITH_OTHERS_NAMES = List.of("DEFAULT", "PROTECTION", "RULE");
+
+  private static final Map<String, FormerNames.Kind> RENAMED_BACK =
+      Map.of(
+          "RELATION", FormerNames.Kind.TABLE,
+          "TYPE", FormerNames.Kind.TYPE,
+          "ROUTINE", FormerNames.Kind.ROUTINE);
 
   private static final Map<String, Class<? extends Definitions.Item>> FOR_READERS =
       Map.of(
@@ -115,7 +122,7 @@ public final class DefinitionReplay {
   /** The objects that have changed, and could not be printed since. */
   private final Set<Integer> unprinted = new HashSet<>();
 
-  /** Those of them that are views, and in which only the names of relations and columns have. */
+  /** Those of them that are views, and in which only the names of what they use have. */
   private final Map<Integer, FormerNames> onlyRenamed = new HashMap<>();
 
   /** The transaction of each report that the reading has seen, in order. */
@@ -259,7 +266,7 @@ public final class DefinitionReplay {
   /**
    * A command that renames does nothing else. So if a report shows one rename, the objects that it
    * could not print have only had that name in their text. Only an exact reading is sure to have a
-   * view's text and its relations' names from one moment.
+   * view's text and the names in it from one moment.
    */
   private void noteRename(Set<Integer> skipped, Set<Integer> printed, List<Item> news) {
     if (skipped.isEmpty() || !reading.isExact()) {
@@ -291,8 +298,8 @@ public final class DefinitionReplay {
   }
 
   /** The view's owner is the one who renames. */
-  private boolean haveOneOwner(int view, int relation) {
-    return Stream.concat(in("names", itemsOf(view)), in("names", itemsOf(relation)))
+  private boolean haveOneOwner(int view, int renamed) {
+    return Stream.concat(in("names", itemsOf(view)), in("names", itemsOf(renamed)))
             .map(name -> name.get("role"))
             .distinct()
             .count()
@@ -311,14 +318,20 @@ public final class DefinitionReplay {
             .findAny();
   }
 
-  /** Empty unless these are the items of a relation. */
+  /** Empty for a schema, and for a range type, which has two names. */
   private static Optional<FormerNames.Named> named(Collection<Item> items) {
-    return in("names", items)
-        .filter(name -> name.get("kind").asText().equals("RELATION"))
-        .map(name -> SqlText.parts(name.get("name").asText()))
-        .filter(parts -> parts.size() == 2)
-        .findAny()
-        .map(parts -> new FormerNames.Named(parts.get(0), parts.get(1), columnsIn(items)));
+    List<JsonNode> names = in("names", items).toList();
+    if (names.size() != 1) {
+      return Optional.empty();
+    }
+    JsonNode name = names.get(0);
+    List<String> parts = SqlText.parts(name.get("name").asText());
+    return Optional.ofNullable(RENAMED_BACK.get(name.get("kind").asText()))
+        .filter(kind -> parts.size() == 2)
+        .map(
+            kind ->
+                new FormerNames.Named(
+                    kind, parts.get(0), parts.get(1), name.path("arguments").asText(), columnsIn(items)));
   }
 
   private static Map<Integer, String> columnsIn(Collection<Item> items) {
@@ -332,6 +345,16 @@ public final class DefinitionReplay {
 
   private static Stream<JsonNode> in(String list, Collection<Item> items) {
     return items.stream().filter(item -> item.list().equals(list)).map(Item::fields);
+  }
+
+  /**
+   * A reading that has passed over a view has its old text beside the new names. So this takes the
+   * former names from the replay of an earlier, exact reading, which has had the same reports.
+   */
+  void takeFormerNamesFrom(DefinitionReplay earlier) {
+    if (!earlier.inDoubt) {
+      onlyRenamed.putAll(Maps.filterKeys(earlier.onlyRenamed, unprinted::contains));
+    }
   }
 
   /** For the views that can be made under their {@link FormerNames}. */

@@ -2,6 +2,7 @@ package tidemark.node.io.definitions;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -13,16 +14,25 @@ import tidemark.node.base.postgres.Sql;
 
 /**
  * The names under which a view was last printed, if a rename could not print it again. The view is
- * made while its relations have those names, so that PostgreSQL binds them, and no text is edited.
+ * made while what it uses has those names, so that PostgreSQL binds them, and no text is edited.
  */
 final class FormerNames {
+  /** As {@code ALTER} calls them, in the order of renaming: arguments have the others' names. */
+  enum Kind {
+    ROUTINE,
+    TYPE,
+    TABLE
+  }
+
   /**
-   * What a relation and its columns are called.
+   * What an object and its columns are called.
    *
-   * @param name not quoted, like the others
-   * @param columns by their numbers; empty for a view or a sequence
+   * @param name not quoted, like the schema and the columns
+   * @param arguments a routine's types, as SQL
+   * @param columns by their numbers; empty unless it is a table
    */
-  record Named(String schema, String name, Map<Integer, String> columns) {
+  record Named(
+      Kind kind, String schema, String name, String arguments, Map<Integer, String> columns) {
     /**
      * Whether the change to {@code after} is one that is renamed back here. An inherited column is
      * renamed with its parent's.
@@ -33,8 +43,25 @@ final class FormerNames {
           && (!name.equals(after.name) || (!hasParents && !columns.equals(after.columns)));
     }
 
-    private String qualified(String called) {
-      return Sql.name(schema) + "." + Sql.name(called);
+    private Namespace namespace() {
+      return new Namespace(kind, schema, arguments);
+    }
+  }
+
+  /** The objects of which no two have one name. */
+  private record Namespace(Kind kind, String schema, String arguments) {
+    static final Comparator<Namespace> ORDER =
+        Comparator.comparing(Namespace::kind)
+            .thenComparing(Namespace::schema)
+            .thenComparing(Namespace::arguments);
+
+    String alter(String name) {
+      return "ALTER %s %s.%s%s"
+          .formatted(
+              kind,
+              Sql.name(schema),
+              Sql.name(name),
+              kind == Kind.ROUTINE ? "(" + arguments + ")" : "");
     }
   }
 
@@ -46,47 +73,41 @@ final class FormerNames {
     this.creation = creation;
   }
 
-  /** Notes what a relation was called before a rename. Only the first counts. */
-  void add(int relation, Named before) {
-    former.putIfAbsent(relation, before);
+  /** Notes what an object was called before a rename. Only the first counts. */
+  void add(int object, Named before) {
+    former.putIfAbsent(object, before);
   }
 
-  /** The statements that make the view. Empty if a relation is gone, or in another schema. */
+  /** The statements that make the view. Empty if an object is gone, or in another schema. */
   Optional<String> script(Map<Integer, Named> present) {
     Renames renames = new Renames();
-    Map<String, Map<Integer, String>> wantedBySchema = new TreeMap<>();
+    Map<Namespace, Map<Integer, String>> wantedByNamespace = new TreeMap<>(Namespace.ORDER);
     for (Map.Entry<Integer, Named> each : former.entrySet()) {
       Named then = each.getValue();
       Named now = present.get(each.getKey());
       if (now == null || !now.schema().equals(then.schema())) {
         return Optional.empty();
       }
-      String table = now.qualified(now.name());
+      String table = now.namespace().alter(now.name());
       renames.add(
           now.columns(),
           then.columns(),
-          (from, to) ->
-              "ALTER TABLE %s RENAME COLUMN %s TO %s"
-                  .formatted(table, Sql.name(from), Sql.name(to)));
-      wantedBySchema
-          .computeIfAbsent(then.schema(), unused -> new TreeMap<>())
+          (from, to) -> "%s RENAME COLUMN %s TO %s".formatted(table, Sql.name(from), Sql.name(to)));
+      wantedByNamespace
+          .computeIfAbsent(now.namespace(), unused -> new TreeMap<>())
           .put(each.getKey(), then.name());
     }
-    wantedBySchema.forEach(
-        (schema, wanted) -> {
-          Map<Integer, String> inSchema = new HashMap<>();
+    wantedByNamespace.forEach(
+        (namespace, wanted) -> {
+          Map<Integer, String> members = new HashMap<>();
           present.forEach(
               (id, named) -> {
-                if (named.schema().equals(schema)) {
-                  inSchema.put(id, named.name());
+                if (named.namespace().equals(namespace)) {
+                  members.put(id, named.name());
                 }
               });
           renames.add(
-              inSchema,
-              wanted,
-              (from, to) ->
-                  "ALTER TABLE %s.%s RENAME TO %s"
-                      .formatted(Sql.name(schema), Sql.name(from), Sql.name(to)));
+              members, wanted, (from, to) -> namespace.alter(from) + " RENAME TO " + Sql.name(to));
         });
     return Optional.of(renames.around(creation));
   }

@@ -16,15 +16,21 @@ import tidemark.node.base.postgres.StreamedText;
 public final class StoredDefinitions implements DefinitionStore {
   /**
    * A copy can be promoted at any LSN for which it has not yet removed old row versions. While it
-   * lags, it keeps the first few readings from that point on, and the last few.
+   * lags, it keeps the first few readings from that point on, and the last few. A recent exact
+   * one stays too, for {@link DefinitionReplay#takeFormerNamesFrom}.
    */
   private static final String PRUNE =
       """
       WITH needed AS (
         SELECT lsn FROM tidemark.definitions WHERE lsn >= (
-          SELECT coalesce(max(lsn), 0) FROM tidemark.definitions, tidemark_data.shard WHERE lsn <= collected))
+          SELECT coalesce(max(lsn), 0) FROM tidemark.definitions, tidemark_data.shard WHERE lsn <= collected)),
+      recent AS (
+        SELECT lsn, unchanged_until FROM tidemark.definitions WHERE lsn <= (SELECT min(lsn) FROM needed)
+        ORDER BY lsn DESC LIMIT 8)
       DELETE FROM tidemark.definitions
-      WHERE lsn NOT IN ((TABLE needed ORDER BY lsn LIMIT 8) UNION (TABLE needed ORDER BY lsn DESC LIMIT 8))
+      WHERE lsn NOT IN (
+        (TABLE needed ORDER BY lsn LIMIT 8) UNION (TABLE needed ORDER BY lsn DESC LIMIT 8)
+        UNION SELECT lsn FROM recent WHERE lsn >= (SELECT max(lsn) FROM recent WHERE unchanged_until >= lsn))
       """;
 
   /**
@@ -45,6 +51,9 @@ public final class StoredDefinitions implements DefinitionStore {
 
   private static final String READING_FOR =
       "SELECT coalesce(max(lsn) FILTER (WHERE lsn <= ?), min(lsn), 0) FROM tidemark.definitions";
+
+  private static final String EXACT_BEFORE =
+      "SELECT max(lsn) FROM tidemark.definitions WHERE lsn < ? AND unchanged_until >= lsn";
 
   /** The tables' columns can be most of a reading, and each server's follower keeps one. */
   private static final String WITHOUT_RELATIONS =
@@ -128,6 +137,13 @@ public final class StoredDefinitions implements DefinitionStore {
       // A copy that is yet to be upgraded has no reports.
       if (copy.hasRelation("tidemark_data.redefinition")) {
         replay(replay, Lsn.ZERO, lsn);
+        if (!reading.isExact() && lsn.covers(reading.lsn()) && !replay.hasAllDdl(definers)) {
+          for (DefinitionReading exact : readings("body", EXACT_BEFORE, reading.lsn().bits())) {
+            DefinitionReplay earlier = new DefinitionReplay(exact);
+            replay(earlier, Lsn.ZERO, lsn);
+            replay.takeFormerNamesFrom(earlier);
+          }
+        }
       }
       Optional<KnownDefinitions> known =
           Optional.of(new KnownDefinitions(reading, replay.body(), replay.hasAllDdl(definers)));
