@@ -21,16 +21,6 @@ def client(name, *args, input=None):
 
 @expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55000")
 @case()
-def set_unlogged_fails_in_a_security_definer_procedure(rig):
-    """SET UNLOGGED fails if the session's user is no member of the table's owner, as in a loading procedure."""
-    rig.follow("""CREATE ROLE owner; CREATE ROLE job LOGIN; CREATE TABLE staging (id int PRIMARY KEY); ALTER TABLE staging OWNER TO owner;
-                  CREATE PROCEDURE load() SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN ALTER TABLE public.staging SET UNLOGGED; END $$;
-                  ALTER PROCEDURE load OWNER TO owner""")
-    assert not (error := attempt(connect(rig.source.uri.replace("postgres@", "job@"), "SELECT"), "CALL load()")), error
-
-
-@expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55000")
-@case()
 def set_unlogged_fails_in_an_old_snapshot(rig):
     """SET UNLOGGED fails if its table was published after the snapshot, and another transaction has locked the publication."""
     rig.follow("CREATE UNLOGGED TABLE staging (id int PRIMARY KEY)")
@@ -40,17 +30,6 @@ def set_unlogged_fails_in_an_old_snapshot(rig):
         locks = "".join(f"; COMMENT ON PUBLICATION {name} IS NULL" for name, in rig.source.sql("SELECT pubname FROM pg_publication"))
         with contextlib.closing(left_open(rig, "BEGIN" + locks)):
             assert not (error := attempt(old, "ALTER TABLE staging SET UNLOGGED")), error
-
-
-@expected_to_fail("set-unlogged-fails-or-locks-early", fails_with="55P03")
-@case()
-def table_locked_before_its_statement(rig):
-    """The first ALTER TABLE of a query string takes the exclusive lock for a later SET UNLOGGED on another table."""
-    rig.follow("CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)")
-    with contextlib.closing(left_open(rig, "SELECT pg_advisory_lock(1)")):
-        in_background(rig.source, "ALTER TABLE a ADD x int; SELECT pg_advisory_xact_lock(1); ALTER TABLE b SET UNLOGGED")
-        assert until(lambda: rig.source.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'advisory'"), 120)
-        assert (answer := attempt(rig.source, "SET lock_timeout = '2s'; TABLE b")) == [], answer
 
 
 @expected_to_fail("open-alter-type-holds-up-all-tables", fails_with="waits for the lock")

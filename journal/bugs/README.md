@@ -116,7 +116,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A promotion and `resync --all` ended cut-offs unasked](a-promotion-or-resync-ended-cutoffs-unasked.md) |
 | Lost data | [A promotion ignored the queues on existing servers](promotion-ignored-the-queues-on-existing-servers.md) |
 | Lost data | [A promotion lacked a `GRANT` or `REVOKE` on something that was locked](a-revoke-beside-a-lock-was-not-reported.md) |
-| Lost data | [A promotion lacked a view whose table had been renamed beside a lock](a-rename-beside-a-lock-lost-a-view.md) |
+| Lost data | [A promotion lacked a view whose table or function had been renamed beside a lock](a-rename-beside-a-lock-lost-a-view.md) |
 | Lost data | [A promotion left out a partitioned table unasked](a-promotion-left-out-a-parent-unasked.md) |
 | Lost data | [A promotion of a waiting site chose a copy that lacked the whole state](promotion-chose-a-copy-without-the-whole-state.md) |
 | Lost data | [A promotion picked the copy on which a table was closed](promotion-picked-the-copy-that-lacked-a-table.md) |
@@ -861,6 +861,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled backlog](index-build-waits-for-a-throttled-decoder.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled walsender](index-build-waited-for-a-throttled-walsender.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited while the queues did not answer](index-build-waited-while-the-queues-did-not-answer.md) |
+| Harm to the source | [`SET UNLOGGED` failed in a definer's routine, and locked its table before its statement](set-unlogged-failed-in-a-routine-and-locked-early.md) |
 | Harm to the source | [`destroy` left the schema of notes if an older build's grants were still there](destroy-left-the-notes-beside-older-grants.md) |
 | Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
 | Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |

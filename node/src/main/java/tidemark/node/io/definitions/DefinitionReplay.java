@@ -331,7 +331,11 @@ public final class DefinitionReplay {
         .map(
             kind ->
                 new FormerNames.Named(
-                    kind, parts.get(0), parts.get(1), name.path("arguments").asText(), columnsIn(items)));
+                    kind,
+                    parts.get(0),
+                    parts.get(1),
+                    name.path("arguments").asText(),
+                    columnsIn(items)));
   }
 
   private static Map<Integer, String> columnsIn(Collection<Item> items) {

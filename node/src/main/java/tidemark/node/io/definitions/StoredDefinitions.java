@@ -16,8 +16,8 @@ import tidemark.node.base.postgres.StreamedText;
 public final class StoredDefinitions implements DefinitionStore {
   /**
    * A copy can be promoted at any LSN for which it has not yet removed old row versions. While it
-   * lags, it keeps the first few readings from that point on, and the last few. A recent exact
-   * one stays too, for {@link DefinitionReplay#takeFormerNamesFrom}.
+   * lags, it keeps the first few readings from that point on, and the last few. A recent exact one
+   * stays too, for {@link DefinitionReplay#takeFormerNamesFrom}.
    */
   private static final String PRUNE =
       """

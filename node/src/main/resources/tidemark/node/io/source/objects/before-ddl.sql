@@ -5,6 +5,22 @@
 #variable_conflict use_column
 DECLARE
   _text text := coalesce(substring($3 FROM '\n(.*)'), ''); -- The first line is the trigger itself.
+  -- Whose tables the text may name. It is a routine's owner only where nobody else can have written that text.
+  _role name := CASE
+    WHEN $2 = 'ALTER TABLE'
+      AND (_text ^@ 'SQL function "'
+        OR _text ^@ 'SQL statement "' AND strpos(_text, E'"\nPL/') > 0
+          AND strpos(split_part(_text, E'"\nPL/', 1), E'\nSQL ') = 0)
+      AND EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '{name}_caller' AND evtenabled = 'A')
+      THEN current_setting('{name}.caller')::name
+    ELSE session_user END;
+  -- A dot for each ALTER TABLE of the client's query string so far, after the time of that string. It is set here, where no
+  -- error undoes it.
+  _time text := extract(epoch FROM statement_timestamp()) || ':';
+  _counted text := CASE WHEN _text = '' AND $2 = 'ALTER TABLE' THEN set_config(
+    '{name}.altering',
+    CASE WHEN current_setting('{name}.altering', true) ^@ _time THEN current_setting('{name}.altering') ELSE _time END || '.',
+    false) END;
   _table oid;
   _action text;
   _recurses boolean;
@@ -16,7 +32,9 @@ BEGIN
   _text := CASE
     WHEN _text = '' THEN current_query()
     WHEN _text ^@ 'SQL function "'
-      THEN (SELECT string_agg(prosrc, ';') FROM pg_proc WHERE proname = split_part(_text, '"', 2))
+      THEN (SELECT string_agg(prosrc, ';') FROM pg_proc
+            WHERE proname = split_part(_text, '"', 2)
+              AND (pg_has_role(session_user, _role, 'MEMBER') OR pg_has_role(proowner, _role, 'MEMBER')))
     ELSE regexp_replace(_text, '^SQL statement "(.*?)"\n(?:PL/|SQL function).*$', '\1') END;
   IF {name}.is_own_ddl() THEN
     RETURN;
@@ -33,6 +51,14 @@ BEGIN
           LIMIT 50) dollar_quotes(tag)),
     chr(1) || '\1', 'g');
   _text := replace(replace(_text, chr(1) || '"', '"'), chr(1), ' ');
+  -- Later statements get their own turn, unless the count may be too low, or a comment or string was not understood.
+  IF _counted IS NOT NULL AND _text !~* '\m(rollback|abort|reset\s+all|event_triggers)\M|[*]/|''' THEN
+    _text := (
+      SELECT string_agg(statement, ';')
+      FROM (
+        SELECT found[1] FROM regexp_matches(_text, '(?:"[^"]*"|[^;"])+', 'g') found
+        WHERE found[1] ~* '^\s*alter\s+table\M' LIMIT length(_counted) - length(_time)) begun(statement));
+  END IF;
 
   FOR _table, _action, _recurses IN
   -- Both patterns capture the name second. Only for SET EXPRESSION does the first capture, ONLY, matter.
@@ -67,11 +93,11 @@ BEGIN
         WHERE latest IS NOT NULL) candidates) named,
     coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = named.oid AND indisreplident LIMIT 1), named.oid) target
   LEFT JOIN pg_class c ON c.oid = target
-  WHERE (rank = 1 OR nspname IN (session_user, current_setting('role')))
+  WHERE (rank = 1 OR nspname IN (session_user, _role, current_setting('role')))
     -- The command's own check of ownership comes later.
     AND (
-      pg_has_role(session_user, relowner, 'MEMBER')
-        OR NOT _fresh AND has_table_privilege(session_user, target, 'TRUNCATE'))
+      pg_has_role(_role, relowner, 'MEMBER')
+        OR NOT _fresh AND has_table_privilege(_role, target, 'TRUNCATE'))
     AND (action = 'drop index') = ($2 = 'DROP INDEX')
     AND CASE action
       WHEN 'drop index' THEN relkind = 'r' AND {published_as} <> 0
@@ -97,7 +123,7 @@ BEGIN
       -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
       _locked_before := ARRAY({exclusive_locks});
       _locking := true;
-      _table := {name}.lock_for_command(_table, 'ACCESS EXCLUSIVE', _recurses, $4);
+      _table := {name}.lock_for_command(_table, 'ACCESS EXCLUSIVE', _recurses, $4, _role);
       _locking := false;
       -- The locks show the children that an old snapshot lacks, and which of those that it has are still children.
       PERFORM {name}.suspend_publishing(id)

@@ -32,7 +32,7 @@ BEGIN
   IF parts IS NOT NULL AND cardinality(parents) = 1 THEN
     -- Wait as the command would, since another table may have the name by then.
     BEGIN
-      parents := ARRAY[{name}.lock_for_command(parents[1]::oid, 'SHARE UPDATE EXCLUSIVE', false, $4)::int4];
+      parents := ARRAY[{name}.lock_for_command(parents[1]::oid, 'SHARE UPDATE EXCLUSIVE', false, $4, session_user)::int4];
     EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
       NULL; -- The installer may not lock it, or no table of the user's has the name any more. The command decides.
     END;

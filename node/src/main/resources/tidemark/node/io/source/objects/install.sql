@@ -249,7 +249,7 @@ CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json
 -- secret in them, so no message may reach the client. With exit_on_error, an error ends the session though we catch it.
 CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
   {settings} {text_format} SET client_min_messages = error SET exit_on_error = off AS {after_ddl};
-CREATE FUNCTION {name}.lock_for_command(oid, text, boolean, text) RETURNS oid LANGUAGE plpgsql
+CREATE FUNCTION {name}.lock_for_command(oid, text, boolean, text, name) RETURNS oid LANGUAGE plpgsql
   {settings} AS {lock_for_command};
 CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
@@ -261,6 +261,12 @@ CREATE FUNCTION {name}.schemas_on(text) RETURNS name[] LANGUAGE plpgsql SET sear
 BEGIN
   PERFORM set_config('search_path', concat_ws(',', '{name}', substring($1 FROM '[^[:space:]].*')), true);
   RETURN pg_catalog.array_remove(pg_catalog.current_schemas(true), '{name}');
+END $body$;
+-- A SECURITY DEFINER function cannot tell who was the current user. This one's trigger fires just before the next one's,
+-- and so overwrites whatever a user has put into the setting.
+CREATE FUNCTION {name}.note_caller() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  PERFORM set_config('{name}.caller', current_user, true);
 END $body$;
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
@@ -297,11 +303,13 @@ BEGIN
   END LOOP;
 END $publications$;
 
+CREATE EVENT TRIGGER {name}_caller ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION {name}.note_caller();
 CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP INDEX')
   EXECUTE FUNCTION {name}.before_ddl();
 CREATE EVENT TRIGGER {name}_rewrite ON table_rewrite EXECUTE FUNCTION {name}.before_rewrite();
 CREATE EVENT TRIGGER {name}_drop ON sql_drop EXECUTE FUNCTION {name}.after_ddl();
 CREATE EVENT TRIGGER {name}_end ON ddl_command_end EXECUTE FUNCTION {name}.after_ddl();
+ALTER EVENT TRIGGER {name}_caller ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_start ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_rewrite ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_drop ENABLE ALWAYS;

@@ -1,7 +1,7 @@
 -- Locks the table $1 in the mode $2, and with $3 its children, as the user's command is about to: under the user's lock
 -- timeout $4, and whichever table has the name once the wait is over. Returns that table.
 -- By then the name may be a view's, and LOCK goes on to the view's tables with our rights. So this raises 42501, which
--- gives the locks back, if it has locked a relation that is not the user's.
+-- gives the locks back, if it has locked a relation that is not the role $5's.
 DECLARE
   name text := $1::regclass;
   lock_mode text := CASE $2 WHEN 'ACCESS EXCLUSIVE' THEN 'AccessExclusiveLock' ELSE 'ShareUpdateExclusiveLock' END;
@@ -15,7 +15,7 @@ BEGIN
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = lock_mode AND relation <> ALL (held)
       -- An old snapshot may not show the owner.
       AND NOT coalesce(
-        pg_has_role(session_user, relowner, 'MEMBER') OR has_table_privilege(session_user, relation, 'TRUNCATE'),
+        pg_has_role($5, relowner, 'MEMBER') OR has_table_privilege($5, relation, 'TRUNCATE'),
         false)) THEN
     RAISE insufficient_privilege;
   END IF;
