@@ -8,7 +8,7 @@ Fixed. Lost data.
 
 **Cause.** The collector swept the storage that the change had retired, and a view shows only the present columns.
 
-**Fix.** A copy keeps that storage, and dropped columns, while an earlier cut-off lasts (`KeptStorage`). An export reads it from the shards. `cutoff list` names the changed tables. Readers still get 55000 for them. So does an export if the storage did not fit under `apply.cutoff-cap`, the copy was rebuilt from its peer, or a user's type in the table was replaced or dropped.
+**Fix.** A copy keeps that storage, and dropped columns, while an earlier cut-off lasts (`KeptStorage`). An export reads it from the shards. `cutoff list` names the changed tables. Readers still get 55000 for them. So does an export if the storage did not fit under `apply.cutoff-cap`, or the copy was rebuilt from its peer. [A changed type](a-renamed-type-took-its-tables-out-of-an-export.md) came later.
 
 **The finder's case** does not confirm the cut-off, and so now gets 55000 whatever else holds. A copy that confirms it restores the export, and finds the old row with the old type.
 

@@ -133,6 +133,14 @@ class ExportTest {
               + " timestamp, zoned timestamptz)",
           "INSERT INTO widened VALUES (1, 2, 3, 'a ', 'b', '2026-01-01 23:30', '2026-01-01"
               + " 23:30+02')");
+      source.execute(
+          """
+          CREATE TYPE kind AS ENUM ('a', 'b'); CREATE TYPE grade AS ENUM ('low', 'high'); CREATE TYPE pair AS (a int, g grade);
+          CREATE DOMAIN cents AS numeric(10, 2); CREATE TYPE mood AS ENUM ('glad'); CREATE TYPE span AS RANGE (subtype = int);
+          CREATE TABLE typed (id int PRIMARY KEY, k kind, g grade[], p pair, s span);
+          INSERT INTO typed VALUES (1, 'a', '{low}', '(1,high)', '[1,2)');
+          CREATE TABLE untyped (id int PRIMARY KEY, m mood, c cents, n int); INSERT INTO untyped VALUES (1, 'glad', 1.5, 2)
+          """);
       try (Pairing.Running running = pairing.start(source, cluster -> cluster.channels(4))) {
         Replication replication = running.replication();
         Path file = scratch.folder().resolve("export.sql");
@@ -154,6 +162,10 @@ class ExportTest {
                 + " widened RENAME c TO b",
             "SET timezone = UTC; ALTER TABLE widened ALTER naive TYPE timestamptz, ALTER zoned TYPE"
                 + " timestamp, ALTER b TYPE varchar",
+            "ALTER TYPE kind RENAME TO sort; CREATE TYPE kind AS ENUM ('b'); ALTER TYPE span RENAME TO gap",
+            "ALTER TYPE grade RENAME VALUE 'low' TO 'x'; ALTER TYPE grade RENAME VALUE 'high' TO 'low'",
+            "ALTER TYPE pair DROP ATTRIBUTE a, ADD ATTRIBUTE b text",
+            "DROP TYPE mood CASCADE; DROP DOMAIN cents CASCADE",
             "DROP TABLE replaced; CREATE VIEW replaced AS SELECT 1 AS id, 2 AS n, 'a view' AS note");
         running
             .copies()
@@ -175,7 +187,7 @@ class ExportTest {
             .forEach(
                 copy ->
                     replication.awaitRows(
-                        copy, "SELECT count(*) FROM pg_class WHERE relname ^@ 'versions_'", "4"));
+                        copy, "SELECT count(*) FROM pg_class WHERE relname ^@ 'versions_'", "6"));
       }
     }
   }

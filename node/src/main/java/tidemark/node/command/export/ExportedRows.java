@@ -153,7 +153,7 @@ final class ExportedRows {
               + " IN ACCESS SHARE MODE");
       begun.add(shard);
       new KeptStorage(shard)
-          .rows(table, origin.catalog(), lsn, storage.get())
+          .rows(table, lsn, storage.get())
           .ifPresent(queries::add);
     }
     if (queries.size() == origin.shards().size()) {

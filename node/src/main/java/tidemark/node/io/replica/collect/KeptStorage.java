@@ -8,16 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.tag.TaggedRows;
 
 /**
@@ -96,9 +92,10 @@ public record KeptStorage(Session copy) {
 
   /**
    * A query for the rows and columns that the table had in the catalog of the LSN. It is empty if a
-   * value might print otherwise than it did. The caller's transaction has locked the storage.
+   * value might print otherwise than it did. A type that was replaced or dropped since is retired
+   * as it was, and stays with the storage. The caller's transaction has locked the storage.
    */
-  public Optional<String> rows(Table table, Catalog then, Lsn lsn, String storage)
+  public Optional<String> rows(Table table, Lsn lsn, String storage)
       throws SQLException {
     Optional<String> hidden =
         copy.first(
@@ -109,8 +106,7 @@ public record KeptStorage(Session copy) {
             lsn.bits(),
             table.id(),
             storage);
-    Catalog now = new CatalogVersions(copy).latest().source();
-    if (hidden.isEmpty() || table.uses(new CatalogDiff(then, now, Set.of()).brokenTypes())) {
+    if (hidden.isEmpty()) {
       return Optional.empty();
     }
     List<Stored> stored =
