@@ -9,8 +9,8 @@ The source answered all, with 148 locks. The replica gave seven of them 53200 (`
 
 **Cause.** A parent is a view over all its partitions, so none is pruned before it is locked. Each has three tables and their indexes: about 2,600 locks for each reader.
 
-**Why it is open.** No fix was built. PostgreSQL locks every table that a view names before it plans, so the parent would have to be a partitioned table, which is another layout.
+**Why it is open.** [`check` now warns](check-did-not-warn-of-a-parents-locks.md), and nothing else was built. Tidemark makes no server but the demo's, so it cannot choose the setting. PostgreSQL locks every table that a view names before it plans, so the parent would have to be a partitioned table, which is another layout.
 
-**How to avoid it.** Read the partition by its name. Or raise `max_locks_per_transaction` on the replica: with a key and one index, to about 7 times the partitions times the share of `max_connections` that reads the parent at once.
+**How to avoid it.** Read the partition by its name. Or raise `max_locks_per_transaction` on the replica, to the value that `check` names.
 
 **Test.** `readers_of_a_parent_fill_the_lock_table` in `it/known-issues/readers.py`, expected to fail.

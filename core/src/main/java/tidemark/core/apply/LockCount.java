@@ -3,6 +3,7 @@ package tidemark.core.apply;
 import java.util.HashMap;
 import java.util.Map;
 import tidemark.core.log.Change;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 
 /** Estimates how many relations a batch locks on the replica. */
@@ -17,6 +18,14 @@ public final class LockCount {
 
   public static int ofUpdate(Table table) {
     return 2 * ofOneHeap(table);
+  }
+
+  /** A reader locks each member as an update does, and also the table that the two heaps are in. */
+  public static long ofReading(ParentTable parent, Map<Integer, Table> tables) {
+    return parent.members().stream()
+        .filter(tables::containsKey)
+        .mapToLong(member -> 1 + ofUpdate(tables.get(member)))
+        .sum();
   }
 
   boolean has(int table) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Problem;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -59,14 +60,7 @@ class WritesTest {
 
   @Test
   void aLockTableIsAdvisedThatHasRoomForAllTables() throws SQLException {
-    Catalog catalog =
-        Catalog.of(
-            IntStream.rangeClosed(1, 100)
-                .mapToObj(
-                    id ->
-                        new Table(
-                            id, "public", "t" + id, List.of(), List.of(), List.of(), List.of(), 0))
-                .toList());
+    Catalog catalog = Catalog.of(plainTables(100));
     try (Connection connection = Servers.newDatabase().connect()) {
       Session session = new Session(connection);
       long thrice = 3 * session.number("SHOW max_locks_per_transaction");
@@ -76,6 +70,28 @@ class WritesTest {
           .containsExactly(
               "Raise max_locks_per_transaction to %d, and restart the server.".formatted(thrice));
     }
+  }
+
+  @Test
+  void aLockTableIsAdvisedThatHasRoomForTheReadersOfAParent() throws SQLException {
+    List<Table> tables = plainTables(366);
+    List<Table> days = tables.subList(0, 365);
+    ParentTable year = ParentTable.of(tables.get(365), days.stream().map(Table::id).toList());
+    Catalog catalog = Catalog.of(days);
+    try (Connection connection = Servers.newDatabase().connect()) {
+      ReplicaSuitability replica = new ReplicaSuitability(new Session(connection));
+      assertThat(replica.advice(catalog.with(days, List.of(year.withOnly(List.of(1, 2))), List.of()), 9999)).isEmpty();
+      assertThat(replica.advice(catalog.with(days, List.of(year), List.of()), 9999))
+          .singleElement()
+          .asString()
+          .contains("readers of public.t366", "Raise max_locks_per_transaction to 1825,");
+    }
+  }
+
+  private static List<Table> plainTables(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(id -> new Table(id, "public", "t" + id, List.of(), List.of(), List.of(), List.of(), 0))
+        .toList();
   }
 
   /** A value that fits into an index only when it is compressed. */
