@@ -166,6 +166,10 @@ class CutoffsTest {
           replication.replica(), "SELECT name, state FROM tidemark.cutoffs", "large|over cap");
       try (Connection reader = replication.replica().connect()) {
         assertThat(answer(reader, asOf("large") + BOOKS)).isEqualTo("55000");
+        assertThat(answer(reader, asOf("0/2"))).isEqualTo("42704");
+        // As on a head that is active again, before the gate has told the shards of its pins.
+        String oldPin = "SELECT pg_advisory_lock_shared(tidemark.key_of_pin(2)); ";
+        assertThat(answer(reader, oldPin + asOf("0/2"))).isEqualTo("55000");
       }
       awaitUndo(running, 0);
     }

@@ -15,13 +15,14 @@ GROUP BY name, known.lsn, expires_at ORDER BY 2, 1;
 
 CREATE FUNCTION tidemark_data.refuse_cutoff(name text, loss text) RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF loss IS NULL THEN
+  IF loss IS NULL AND NOT EXISTS (SELECT FROM tidemark.pins WHERE lsn - '0/0' = tidemark_data.lsn_of_pin(name)) THEN
     RAISE 'cut-off "%" does not exist', name USING ERRCODE = '42704',
       DETAIL = 'It has not reached this site yet, or has been dropped, or a server has been rebuilt since. A pin ends with its session.',
       HINT = 'See the view tidemark.cutoffs, or run RESET tidemark.as_of.';
   END IF;
   RAISE 'cut-off "%" can no longer be read', name USING ERRCODE = '55000',
-    DETAIL = CASE loss
+    DETAIL = CASE coalesce(loss, 'unkept pin')
+      WHEN 'unkept pin' THEN 'The shards have not kept this pin, as when another head has served meanwhile.'
       WHEN 'expired' THEN 'It has expired.'
       WHEN 'over cap' THEN 'It was given up, because the cut-offs and pins took more than apply.cutoff-cap, or were over 1,000.'
       ELSE 'A server learned of it only after its rows were gone, as it does after a rebuild.' END,
