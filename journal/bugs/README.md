@@ -150,6 +150,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A switchover dropped the old source's table if the replica rejected it](a-switchover-dropped-a-table-that-it-had-not-adopted.md) |
 | Lost data | [A table that got a new file while the physical decoder prepared got no more rows](a-table-with-a-new-file-got-no-rows-from-the-physical-decoder.md) |
 | Lost data | [A table with a serial column could not be exported once it was renamed or dropped](a-serial-column-kept-a-changed-table-out-of-an-export.md) |
+| Lost data | [A type that was renamed, altered or dropped took its tables out of earlier exports](a-renamed-type-took-its-tables-out-of-an-export.md) |
 | Lost data | [A vacuum lifted the guard of a partition on the stopped source](vacuum-lifted-the-guard-of-a-partition.md) |
 | Lost data | [A waiting commit that Tidemark could not see was acknowledged once the setting matched capture](waiting-commit-that-cannot-be-seen-is-acknowledged.md) |
 | Lost data | [A waiting site that was filled anew gave up its only state in which every table was whole](waiting-site-is-filled-anew-without-a-whole-state.md) |
@@ -270,6 +271,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A promotion rewrote a trigger's name and arguments, or let it miss updates](promotion-rewrote-a-triggers-name-and-arguments.md) |
 | Wrong answer | [A promotion said that it had everything, and did not list what it lacked](promotion-was-silent-about-what-it-lacked.md) |
 | Wrong answer | [A promotion took other words for a renamed column, and left out indexes and a parent](promotion-took-a-keyword-for-a-renamed-column.md) |
+| Wrong answer | [A query that read no table ran a replaced aggregate at a cut-off](a-query-of-no-table-ran-a-new-aggregate-at-a-cutoff.md) |
 | Wrong answer | [A reader who had renamed its sessions on the shards could be denied a table during a rebuild](renamed-session-of-a-head-outlasted-a-rebuild.md) |
 | Wrong answer | [A reader's prepared statement failed for good, or answered wrongly, after a type was altered](prepared-statement-fails-after-a-type-is-replaced.md) |
 | Wrong answer | [A replaced head answered a transaction that had begun early](replaced-head-answered-after-an-early-begin.md) |
@@ -948,6 +950,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A data directory that was moved from a path beyond ASCII got BookKeeper's own error](a-moved-directory-with-an-accent-got-bookkeepers-error.md) |
 | Status | [A declined promotion closed a restored copy's empty tables, and nothing could keep them](declined-promotion-closed-a-restored-copys-empty-tables.md) |
 | Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
+| Status | [A head that was active again said that a pin did not exist](a-head-that-served-again-denied-a-pin.md) |
 | Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
 | Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
 | Status | [A parallel query could not confirm a cut-off](a-parallel-query-could-not-confirm-a-cutoff.md) |
@@ -1011,6 +1014,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [`check` accepted one database as two copies, and was silent about queues that are stored once](check-missed-redundancy-that-was-none.md) |
 | Status | [`check` named a decoder that had too few walsenders](check-named-a-decoder-that-had-no-walsenders.md) |
 | Status | [`check` passed a table that the upgrade refuses](check-passed-a-table-that-the-upgrade-refuses.md) |
+| Status | [`check` said nothing of a lock table that a few readers of a parent would fill](check-did-not-warn-of-a-parents-locks.md) |
 | Status | [`pin()` in an old snapshot succeeded, and kept nothing](a-pin-in-an-old-snapshot-kept-nothing.md) |
 | Status | [`plan` said nothing of an exclusion that matched no table](plan-was-silent-about-an-exclusion-that-missed.md) |
 | Status | [`promote --replica` on a spare head said that the initial sync was not complete](a-spare-head-was-said-to-lack-its-initial-sync.md) |

@@ -15,6 +15,7 @@ By reading, so it is if another transaction commits such DDL between the call an
 |---|---|
 | The trigger refuses such DDL after the call | It would refuse a work table that is dropped before the commit, where the cut-off is whole |
 | A cursor `WITH HOLD` looks again at the commit | Such a transaction cannot be prepared, and the cursor stays in a pooled session |
+| A deferred trigger does | It needs a table of Tidemark's on the source, and fails a long transaction where no savepoint can catch that |
 | The call keeps others' DDL out | No statement may wait because of Tidemark |
 
 **How to avoid it.** Call the function last. Run `tidemark wait --whole` between a migration and the closing transaction, and `tidemark cutoff list` after it.

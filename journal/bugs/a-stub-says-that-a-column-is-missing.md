@@ -12,6 +12,7 @@ Either needs a relation of the same name in another schema. No read gave rows, a
 And a site starts with definitions that are newer than the sync's snapshot, so a table that was created in between counts as missing.
 
 **What was tried.** Nothing was built. The stub needs the source's columns, with stand-in types, as a placeholder has them. That of a table which is still to come should raise 40001.
+A follower [gets the definitions without the columns](excluded-columns-filled-the-heap.md), to spare the heap, and a schema for each tenant gives every excluded table a namesake. So it would have to fetch them for each stub, on a head from a copy. Those of views are not printed at all.
 
 **How to avoid it.** `TABLE` with that name gives the stub's own error. After a sync, wait until the site has caught up.
 

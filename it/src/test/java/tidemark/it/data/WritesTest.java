@@ -80,7 +80,10 @@ class WritesTest {
     Catalog catalog = Catalog.of(days);
     try (Connection connection = Servers.newDatabase().connect()) {
       ReplicaSuitability replica = new ReplicaSuitability(new Session(connection));
-      assertThat(replica.advice(catalog.with(days, List.of(year.withOnly(List.of(1, 2))), List.of()), 9999)).isEmpty();
+      assertThat(
+              replica.advice(
+                  catalog.with(days, List.of(year.withOnly(List.of(1, 2))), List.of()), 9999))
+          .isEmpty();
       assertThat(replica.advice(catalog.with(days, List.of(year), List.of()), 9999))
           .singleElement()
           .asString()
@@ -90,7 +93,8 @@ class WritesTest {
 
   private static List<Table> plainTables(int count) {
     return IntStream.rangeClosed(1, count)
-        .mapToObj(id -> new Table(id, "public", "t" + id, List.of(), List.of(), List.of(), List.of(), 0))
+        .mapToObj(
+            id -> new Table(id, "public", "t" + id, List.of(), List.of(), List.of(), List.of(), 0))
         .toList();
   }
 

@@ -336,6 +336,12 @@ class TodaysDefinitionsTest {
       softly.assertThat(answerOnce(present, report)).isEqualTo("40001");
       softly.assertThat(answerOnce(atCutoff, report)).isEqualTo("40001");
       softly.assertThat(answer(present, "ROLLBACK; " + begin + "; " + report)).isEqualTo("102");
+      expectAtCutoff(bank, "55000", "SELECT total(1)");
+      expect(
+          bank,
+          "alice",
+          "101",
+          "SET tidemark.allow_new_definitions = on; " + EOD + "SELECT total(1)");
       bank.migrate("ALTER TYPE pair ADD ATTRIBUTE c int");
       softly.assertThat(answerOnce(present, report)).isEqualTo("40001");
     }

@@ -152,9 +152,7 @@ final class ExportedRows {
               + storage.get()
               + " IN ACCESS SHARE MODE");
       begun.add(shard);
-      new KeptStorage(shard)
-          .rows(table, lsn, storage.get())
-          .ifPresent(queries::add);
+      new KeptStorage(shard).rows(table, lsn, storage.get()).ifPresent(queries::add);
     }
     if (queries.size() == origin.shards().size()) {
       return queries;

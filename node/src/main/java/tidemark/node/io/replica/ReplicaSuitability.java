@@ -5,14 +5,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Map;
 import java.util.Optional;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 import tidemark.core.Problem;
 import tidemark.core.apply.LockCount;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Table;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -48,11 +46,17 @@ public record ReplicaSuitability(Session session) {
     Map<Integer, Table> tables = catalog.tablesById();
     Map.Entry<String, Long> largest =
         catalog.parents().stream()
-            .map(parent -> Map.entry(catalog.nameOf(parent.id()), LockCount.ofReading(parent, tables)))
+            .map(
+                parent ->
+                    Map.entry(catalog.nameOf(parent.id()), LockCount.ofReading(parent, tables)))
             .max(Map.Entry.comparingByValue())
             .orElse(Map.entry("", 0L));
     return session.problems(
-        Sql.load(ReplicaSuitability.class, "advice.sql"), needed, locksOfBatches, largest.getKey(), largest.getValue());
+        Sql.load(ReplicaSuitability.class, "advice.sql"),
+        needed,
+        locksOfBatches,
+        largest.getKey(),
+        largest.getValue());
   }
 
   public List<Problem> headProblems(boolean hasSpare) throws SQLException {

@@ -95,8 +95,7 @@ public record KeptStorage(Session copy) {
    * value might print otherwise than it did. A type that was replaced or dropped since is retired
    * as it was, and stays with the storage. The caller's transaction has locked the storage.
    */
-  public Optional<String> rows(Table table, Lsn lsn, String storage)
-      throws SQLException {
+  public Optional<String> rows(Table table, Lsn lsn, String storage) throws SQLException {
     Optional<String> hidden =
         copy.first(
             "SELECT hidden + tidemark_data.hidden_tags(k.lsn) "

@@ -35,7 +35,7 @@ BEGIN
     OR current_setting('tidemark.confirmed_at', true) IS DISTINCT FROM date_part('epoch', statement_timestamp())::text
     OR callers COLLATE "C" !~ 'tidemark\.consistent_lsn\(\)[^\n]*$'
     OR current_query() COLLATE "C" ~* '\mreset\s|as_of.*as_of|consistent_lsn.*consistent_lsn' THEN
-    PERFORM tidemark.require_no_earlier_cursor();
+    PERFORM tidemark.require_no_earlier_cursor(), tidemark.require_no_unguarded_change(lsn);
     PERFORM tidemark.note_confirmation(lsn);
   END IF;
   RETURN lsn;

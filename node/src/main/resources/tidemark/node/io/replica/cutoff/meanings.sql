@@ -282,14 +282,28 @@ BEGIN
   END IF;
 END $$;
 
+-- A change since an LSN that concerns every query there, or null.
+CREATE FUNCTION tidemark_data.unguarded_change_since(lsn int8) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET jit = off AS $$
+BEGIN
+  RETURN (
+    SELECT what FROM tidemark_data.unguarded_change
+    WHERE since <= lsn AND lsn < until AND CASE WHEN what ^@ 'type ' THEN NOT tidemark_data.is_behind_guards(substr(what, 6), lsn) ELSE true END
+    LIMIT 1);
+END $$;
+
+-- For the call that confirms a cut-off, since a later query may read no table.
+CREATE FUNCTION tidemark.require_no_unguarded_change(lsn int8) RETURNS void LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+BEGIN
+  PERFORM tidemark.refuse_new_definition(what) FROM tidemark_data.unguarded_change_since(lsn) what WHERE what IS NOT NULL;
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark.require_no_unguarded_change TO PUBLIC;
+
 -- For a table that is read at a cut-off or pin: refuses what the objects' own guards cannot.
 CREATE FUNCTION tidemark_data.require_same_meanings(lsn int8, search_path text, reader name) RETURNS boolean
   LANGUAGE plpgsql STABLE PARALLEL SAFE SET jit = off AS $$
 DECLARE
-  changed text := (
-    SELECT what FROM tidemark_data.unguarded_change
-    WHERE since <= lsn AND lsn < until AND CASE WHEN what ^@ 'type ' THEN NOT tidemark_data.is_behind_guards(substr(what, 6), lsn) ELSE true END
-    UNION ALL SELECT 'a view or function' FROM tidemark_data.meanings_known WHERE lsn < since LIMIT 1);
+  changed text := coalesce(
+    tidemark_data.unguarded_change_since(lsn), (SELECT 'a view or function' FROM tidemark_data.meanings_known WHERE lsn < since LIMIT 1));
   path name[];
 BEGIN
   IF changed IS NULL AND EXISTS (SELECT FROM tidemark_data.former_meaning WHERE lsn < until) THEN
