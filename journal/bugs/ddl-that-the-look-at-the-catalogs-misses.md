@@ -17,13 +17,25 @@ The others also concern `EXPLAIN ANALYZE CREATE TABLE AS` and what goes with a s
 
 Definitions that change without a trigger, as by `REASSIGN OWNED`, are in a promotion after a lost source only once they have been read, up to 5 s later. Its report says so.
 
-**Cause.** A look shows the catalogs' present rows, and a row that was deleted or overwritten leaves nothing to see.
+**Cause.** A look shows the catalogs' present rows, and a row that was deleted or overwritten cannot be read.
 
 **What was tried.** Capture [holds every commit until it has looked](ddl-without-a-trigger-shows-half-a-transaction.md), [uses the traces that are left](unreported-ddl-was-hidden-by-what-followed.md),
 and [does not let a later report hide a rewrite, a key or a table](a-later-report-hid-unreported-ddl.md), [nor a second rewrite the first](a-reported-rewrite-hid-an-unreported-one.md). A source that has the triggers off by default is refused. For the rest `pgoutput` sends nothing, and no snapshot
 of that time is left. Only the physical WAL has it. [Its decoder closes such tables at the very commit](../wal-catalogs.md#unreported-ddl), which ends the
 case above while it is at work, also in the backlog of the initial sync, a restart or a failover. It is not at work after it has given up, for DDL in the moment after the slot is made, or for a backlog on a node that [has no stored catalogs](../../docs/wal-catalogs.md#after-a-restart).
 Nor does it mend the 42703 of a closed table's new column, or the cases of lost queues. [The options](../unreported-ddl.md) has what was not built.
+
+Counting the catalog rows that can no longer be seen was [built](../experiments/attempts/ddl-that-the-look-at-the-catalogs-misses.patch), and not kept. The slot keeps them from being vacuumed, and the statistics count each index entry that a scan returns.
+So [any role can tell](../experiments/attempts/ddl-that-the-look-at-the-catalogs-misses.sql) that a parent has lost a child, and a rollback does not count. Capture's first look then closed that parent for the backlog. On 18:
+
+| History | Without the attempt | With it |
+|---|---|---|
+| The case above | A wrong answer | The site does not publish the LSN in between |
+| An ordinary `DROP` of a partition, which the replica has; then an outage, with a cut-off in it | Right | **The cut-off does not give the parent's row** |
+| A label is renamed and renamed back without triggers | Not run | Still a wrong answer |
+
+The count tells neither when a row went nor whether a trigger fired, and such rows stay after the slot has passed them. So nightly maintenance could cost a cut-off its table, for the sake of one of the many forms above.
+A note of the highest OID whose drop was reported should make that rarer. It was not built: an update that leaves its index entries alone cannot be counted, so the other forms would remain.
 
 Weighed, and not built: from PostgreSQL 16 on, `debug_logical_replication_streaming` should make a walsender send every commit, and a commit record's length shows that it changed a catalog. But it does not show which table.
 `ANALYZE` and the end of a session with temporary tables would look the same, so each would have to close every parent.
