@@ -786,6 +786,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Shards that wait for closed tables stopped for good when a type was replaced](waiting-shards-stopped-at-a-replaced-type.md) |
 | Stop | [Some 50,000 commits with DDL during a pause stopped capture for good](backlog-of-ddl-outgrows-a-listing.md) |
 | Stop | [Superusers on a head could take all connections of a copy](superusers-on-a-head-take-the-connections-of-a-copy.md) |
+| Stop | [The first enum stopped a head whose database an ordinary role owned](the-first-enum-stopped-a-head-of-an-ordinary-owner.md) |
 | Stop | [The first enum stopped a site whose database an ordinary role owned](the-first-enum-stopped-a-database-of-an-ordinary-owner.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
 | Stop | [The missing library of an unused extension stopped capture](a-missing-library-of-an-unused-extension-stopped-capture.md) |

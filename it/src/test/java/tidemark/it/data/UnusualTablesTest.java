@@ -14,6 +14,7 @@ import tidemark.it.fixture.SteadyWriter;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
+import tidemark.lab.rig.Site;
 
 /** Tables that a site could wait for without end. */
 class UnusualTablesTest {
@@ -77,6 +78,28 @@ class UnusualTablesTest {
           Replication.eventually(() -> assertThat(replication.run().log()).contains(hasEnded));
         }
         replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theFirstEnumArrivesOnAHeadThatAnOrdinaryRoleOwns() {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)");
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer)) {
+      for (Site.Server server : site.servers()) {
+        server
+            .database()
+            .execute(
+                "CREATE ROLE app; ALTER DATABASE %s OWNER TO app"
+                    .formatted(server.database().name()));
+      }
+      try (Replication replication = Replication.between(source, site, cluster -> cluster)) {
+        replication.catchUp();
+        replication.assertSameAfter(
+            "CREATE TYPE standing AS ENUM ('open'); ALTER TABLE accounts ADD standing standing",
+            "UPDATE accounts SET standing = 'open'");
       }
     }
   }

@@ -7,13 +7,16 @@ DECLARE
   namesakes oid[];
   foreign_object record;
   creator text;
-  taken regnamespace;
+  taken record;
 BEGIN
   -- Schema public belongs to whoever owns the database. That role keeps its privileges there. "verify" only reads.
   IF current_setting('is_superuser')::bool AND NOT current_setting('transaction_read_only')::bool
     AND NOT (SELECT pg_has_role(datdba, current_user, 'USAGE') FROM pg_database WHERE datname = current_database()) THEN
-    FOR taken IN SELECT oid FROM pg_namespace WHERE nspname = 'public' AND nspowner = 'pg_database_owner'::regrole FOR UPDATE LOOP
-      EXECUTE format('ALTER SCHEMA %1$s OWNER TO CURRENT_USER; GRANT ALL ON SCHEMA %1$s TO pg_database_owner', taken);
+    FOR taken IN SELECT oid, xmin FROM pg_namespace WHERE nspname = 'public' AND nspowner = 'pg_database_owner'::regrole FOR UPDATE LOOP
+      EXECUTE format('ALTER SCHEMA %1$s OWNER TO CURRENT_USER; GRANT ALL ON SCHEMA %1$s TO pg_database_owner', taken.oid::regnamespace);
+      -- If hold_schemas() has seen just that version, this change is not another role's.
+      PERFORM set_config('tidemark.schema_versions', regexp_replace(held, format('( %s)[.]%s(?![0-9])', taken.oid, taken.xmin), '\1'), true)
+      FROM current_setting('tidemark.schema_versions', true) held WHERE held <> '';
     END LOOP;
   END IF;
 
