@@ -29,7 +29,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A row that fills its page holds every table](a-row-that-fills-its-page-holds-every-table.md) |
 | Stop | [A second site needs an operator if the node and the first copy are lost, and the source has no record either](second-site-needs-an-operator-if-the-source-has-no-record-either.md) |
 | Stop | [A session that Tidemark may not end holds up the drop or rename of its table, and all tables](superusers-session-holds-up-a-drop-or-rename.md) |
-| Stop | [A site of a known name at the primary's former address is taken for the source](a-site-at-the-primarys-former-address-is-taken-for-the-source.md) |
 | Stop | [A site stops if hundreds of tables change behind a reader that cannot be terminated](many-changes-behind-a-frozen-read-stop-the-site.md) |
 | Stop | [A site that is filled again after a promotion stays closed while one of its servers is down](a-retired-server-that-is-down-keeps-its-site-closed.md) |
 | Stop | [A table with a virtual column stays closed if a user's operator class tells apart equal values of its key](key-with-a-users-operator-class-beside-a-virtual-column.md) |
@@ -685,6 +684,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A second site that missed the last capture needed an operator once the node and the first copy were lost](second-site-needs-an-operator-once-the-records-are-lost.md) |
 | Stop | [A shard waited for good for a moved row that another had dropped](shard-waited-for-a-row-that-a-closed-table-had-dropped.md) |
 | Stop | [A single server that waits for closed tables did not reopen without a gate](waiting-server-did-not-reopen-without-a-gate.md) |
+| Stop | [A site of a known name at the primary's former address was taken for the source](a-site-at-the-primarys-former-address-is-taken-for-the-source.md) |
 | Stop | [A site that was down kept a resynced table closed on the others](lost-site-keeps-a-table-closed-on-the-others.md) |
 | Stop | [A site that went down during a switchover was never rebuilt](a-site-that-missed-a-switchover-was-never-rebuilt.md) |
 | Stop | [A slow link to the bookies stopped the queues for good](a-slow-link-to-the-bookies-stopped-the-queues.md) |

@@ -9,6 +9,7 @@ Open. Stop.
 **Cause.** The gate records every server that it finds fenced, and cannot know that one which is down has been emptied.
 
 **What was tried.** Only the message was changed: it now gives the remedy. To record only the chosen servers was not built: a retired one may be all that a gate sees of a promotion.
+Nor was forgetting it once the chosen ones are empty. If the chosen copy is lost, `promote` makes a retired one the primary (`LostChoice`). To a gate that is cut off from it, that looks the same as this case, and a head would open beside the primary.
 
 **How to avoid it.** Bring that server back empty, or take it out of the configuration and restart the nodes.
 

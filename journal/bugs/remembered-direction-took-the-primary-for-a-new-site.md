@@ -8,7 +8,7 @@ Fixed. Stop.
 
 **Cause.** The direction made a source of whatever the file had at the remembered address.
 
-**Fix.** If the file's source is at a new address, only a site that the direction knows is exchanged with it. A known site at the primary's former address [still is](a-site-at-the-primarys-former-address-is-taken-for-the-source.md): by addresses alone, that cannot be told from a file in the old direction whose replica has moved.
+**Fix.** If the file's source is at a new address, only a site that the direction knows is exchanged with it. A known site at the primary's former address [took another fix](a-site-at-the-primarys-former-address-is-taken-for-the-source.md).
 
 **Cost.** None.
 

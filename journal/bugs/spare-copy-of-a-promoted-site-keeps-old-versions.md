@@ -9,7 +9,9 @@ Open. Stop.
 **Cause.** A copy keeps every version from the LSN that its head has published, and no head publishes any more.
 
 **What was tried.** Nothing was built. A head that opens again starts at that LSN. To remove versions beyond it, three bounds would have to move: the gate's (`SiteState.rowVersionHorizon`), that of moved rows, and the pins,
-which only an active head reports. A new gate knows none, and may not take that for their absence. To stop feeding the copy instead would turn every drill on a spare copy into a rebuild of the site.
+which only an active head reports. A new gate knows none, and may not take that for their absence.
+And the versions are of use: if a chosen copy is lost before the promotion ends, its peer has to go back to the final LSN (`LostChoice`).
+To stop feeding the copy instead would turn every drill on a spare copy into a rebuild of the site.
 
 **How to avoid it.** Take the site out of the configuration, or empty its promoted servers.
 

@@ -10,8 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.CuttableProxy;
+import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.role.DataDir;
 import tidemark.node.role.KnownDirection;
 
@@ -41,11 +45,50 @@ class RememberedDirectionTest {
                   DataDir.member(desk.resolve("elsewhere"), 2)));
       assertThat(KnownDirection.forCommand(cluster, () -> desk).source()).isEqualTo(file.replica());
 
+      assertKnowsAPrimaryThatHasMoved(drill, file, drill.cluster().dataFolder("run"));
+
       finish(drill.cluster().command("destroy", "--yes"), 0);
       drill.serverOf(drill.first()).database("postgres").execute("DROP DATABASE bank WITH (FORCE)");
 
       assertThat(KnownDirection.forCommand(file, () -> desk).source()).isEqualTo(file.source());
     }
+  }
+
+  /** By its addresses, each file is one in the old direction whose former source has moved. */
+  private static void assertKnowsAPrimaryThatHasMoved(Drill drill, Config file, Path dataDir) {
+    Postgres server = drill.serverOf(drill.second());
+    Config moved = file(server.database("moved"), drill.second());
+    server
+        .database("postgres")
+        .execute(
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = 'bank'",
+            "CREATE DATABASE moved TEMPLATE bank");
+    assertThat(KnownDirection.forCommand(moved, () -> dataDir).source())
+        .as("beside a clone")
+        .isEqualTo(file.replica());
+
+    server
+        .database("postgres")
+        .execute("ALTER DATABASE bank RENAME TO aside", "CREATE DATABASE bank");
+    assertThat(KnownDirection.forCommand(moved, () -> dataDir).source()).isEqualTo(moved.source());
+    assertThat(new KnownDirection(dataDir, moved).applyTo(moved)).isEqualTo(moved);
+
+    try (CuttableProxy address = new CuttableProxy(drill.first()::port)) {
+      Config reversed = file(new Database(address.port(), "bank"), drill.second());
+      assertThat(KnownDirection.forCommand(reversed, () -> dataDir).source())
+          .as("the former source has moved")
+          .isEqualTo(file.replica());
+    }
+    server
+        .database("postgres")
+        .execute(
+            "DROP DATABASE moved WITH (FORCE)",
+            "DROP DATABASE bank WITH (FORCE)",
+            "ALTER DATABASE aside RENAME TO bank");
+  }
+
+  private static Config file(Database source, Database replica) {
+    return ConfigFile.defaults(DatabaseUri.parse(source.uri()), DatabaseUri.parse(replica.uri()));
   }
 
   @SideBySide

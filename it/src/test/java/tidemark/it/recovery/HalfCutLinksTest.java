@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.ClusterShape;
@@ -46,10 +48,11 @@ class HalfCutLinksTest {
     }
   }
 
-  @Test
-  void aCaptureThatCannotReachTheSourceGivesWayWhileTheSiteWaitsForATable() {
+  @ParameterizedTest
+  @EnumSource(names = {"EVERYONE", "NARROW"})
+  void aCaptureThatCannotReachTheSourceGivesWayWhileTheSiteWaitsForATable(CuttableProxy.Cut cut) {
     Database source = Servers.newDatabase();
-    source.execute("CREATE TABLE items (id serial PRIMARY KEY)");
+    source.execute("CREATE TABLE items (id serial PRIMARY KEY, filler text)");
     try (CuttableProxy link = new CuttableProxy(source::port);
         Replication replication =
             Replication.between(
@@ -74,8 +77,11 @@ class HalfCutLinksTest {
       Wait.sleep(
           Duration.ofSeconds(12)); // For 10 s after any lag, the nodes time the source anyway.
 
-      link.set(CuttableProxy.Cut.EVERYONE);
-      source.execute("ALTER TABLE items DROP _tm_closed");
+      link.set(cut);
+      // Its resync would take minutes on the narrow link.
+      source.execute(
+          "INSERT INTO items (filler) SELECT repeat('x', 1 << 20) FROM generate_series(1, 40)",
+          "ALTER TABLE items DROP _tm_closed");
 
       replication.awaitOpen();
       replication.assertSameAfter(INSERT);

@@ -176,7 +176,10 @@ public final class DataDir implements AutoCloseable {
   }
 
   static void recordDirection(Path path, Direction direction) throws IOException {
-    if (direction.isLaterThan(direction(path))) {
+    Direction recorded = direction(path);
+    if (direction.isLaterThan(recorded)
+        || (direction.attempt() == recorded.attempt()
+            && !direction.source().equals(recorded.source()))) {
       AtomicFileWriter.write(
           path.resolve(DIRECTION), AtomicFileWriter.SECRET, Json.write(direction));
     }

@@ -42,9 +42,9 @@ public final class KnownDirection {
   /** The last that was waited for. Its switchover may have been given up. */
   private volatile Direction awaited = Direction.AS_CONFIGURED;
 
-  public KnownDirection(Path dataDir) {
+  public KnownDirection(Path dataDir, Config given) {
     this.dataDir = dataDir;
-    known = DataDir.direction(dataDir);
+    known = SwitchoverRecord.located(DataDir.direction(dataDir), given);
   }
 
   /**
@@ -65,6 +65,7 @@ public final class KnownDirection {
             folders.stream().map(DataDir::direction),
             recorded.map(KnownDirection::inForce).stream())
         .max(Comparator.comparingInt(Direction::attempt))
+        .map(direction -> SwitchoverRecord.located(direction, file))
         .orElse(Direction.AS_CONFIGURED)
         .applyTo(file);
   }
@@ -122,7 +123,7 @@ public final class KnownDirection {
       } catch (ConfigException e) {
         parent.release(scope);
         if (heard.get() != null && heard.get().inForce()) {
-          known = heard.get().direction();
+          known = SwitchoverRecord.located(heard.get().direction(), given);
           continue;
         }
         Direction next =
@@ -172,7 +173,9 @@ public final class KnownDirection {
 
   /** Returns when the switchover has made the replicas, or has been given up. */
   private void await(Config given, Direction next) throws InterruptedException {
-    Database primary = Database.source((DatabaseUri) next.applyTo(given).source());
+    Database primary =
+        Database.source(
+            (DatabaseUri) SwitchoverRecord.located(next, given).applyTo(given).source());
     RateLimitedLog waiting = new RateLimitedLog(LOG);
     new Retry("following the switchover")
         .run(
@@ -184,7 +187,7 @@ public final class KnownDirection {
                 if (record.isEmpty()) {
                   return;
                 } else if (!next.isLaterThan(inForce(record.get()))) {
-                  known = inForce(record.get());
+                  known = SwitchoverRecord.located(inForce(record.get()), given);
                   LOG.info("after a switchover, the source is {}", applyTo(given).source());
                   return;
                 }

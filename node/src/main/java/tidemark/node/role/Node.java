@@ -104,7 +104,7 @@ public final class Node {
    * by, and a table that it lacks would be dropped.
    */
   static void runWithin(Scope scope, Config config, NodeConfig self) {
-    Node node = new Node(self, new KnownDirection(self.dataDir()), Optional.empty());
+    Node node = new Node(self, new KnownDirection(self.dataDir(), config), Optional.empty());
     scope.own(() -> stop(node.roles, node.servers));
     scope.spawn("node", () -> node.serve(config));
   }

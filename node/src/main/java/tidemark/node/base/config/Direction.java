@@ -2,6 +2,7 @@ package tidemark.node.base.config;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -50,6 +51,20 @@ public record Direction(int attempt, String source, Map<String, String> sites) {
         config.sites().stream()
             .map(site -> site.withUris(uri -> uris.getOrDefault(site.name(), uri)))
             .toList());
+  }
+
+  /**
+   * The file's source, if addresses do not tell whether that is this direction's source, which has
+   * moved and left its address to a site, or a former source that has moved as a replica.
+   */
+  public Optional<DatabaseUri> doubtfulSourceIn(Config config) {
+    return Optional.ofNullable(databases(config).get(SOURCE))
+        .filter(uri -> !sites.containsValue(uri.location()))
+        .filter(uri -> !uri.equals(applyTo(config).source()));
+  }
+
+  public Direction withSourceAt(DatabaseUri uri) {
+    return new Direction(attempt, uri.location(), sites);
   }
 
   /**

@@ -49,7 +49,7 @@ final class NodeCommand implements Callable<Integer> {
     listen.orAsIn(Optional.of(file));
     listen.secureMember(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
-      KnownDirection direction = new KnownDirection(self.dataDir());
+      KnownDirection direction = new KnownDirection(self.dataDir(), config);
       SameReplicatorCheck.ofNode(direction.applyTo(config), self);
       Node.run(
           config,

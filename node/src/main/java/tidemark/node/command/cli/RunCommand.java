@@ -53,7 +53,7 @@ final class RunCommand implements Callable<Integer> {
     Optional<InetSocketAddress> address = listen.address();
     listen.secure(given, DataDir.member(dataDir, 0));
     boolean resuming = DataDir.wasUsed(dataDir);
-    KnownDirection direction = new KnownDirection(dataDir);
+    KnownDirection direction = new KnownDirection(dataDir, given);
     if (!resuming) {
       // Nothing is written meanwhile, so an address that was mistyped can simply be corrected.
       awaitUnlessStopped(() -> direction.passing(given, Preflight::awaitPassing));

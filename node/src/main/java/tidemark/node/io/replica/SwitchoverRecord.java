@@ -81,6 +81,31 @@ public record SwitchoverRecord(
         });
   }
 
+  /**
+   * The direction with its source where the file has it, if that has moved and a site has got its
+   * address. No server is asked unless the addresses leave that open.
+   */
+  public static Direction located(Direction direction, Config file) {
+    return direction
+        .doubtfulSourceIn(file)
+        .filter(uri -> isPrimaryOf(direction, uri))
+        // Then the other is a clone.
+        .filter(uri -> !isPrimaryOf(direction, (DatabaseUri) direction.applyTo(file).source()))
+        .map(direction::withSourceAt)
+        .orElse(direction);
+  }
+
+  private static boolean isPrimaryOf(Direction direction, DatabaseUri database) {
+    Question original =
+        (session, uri) -> {
+          Optional<SwitchoverRecord> found = on(session);
+          return found.isPresent() && found.get().hasPromoted(session) ? found : Optional.empty();
+        };
+    return askAt(database, original)
+        .filter(it -> it.after.attempt() == direction.attempt())
+        .isPresent();
+  }
+
   private interface Question {
     Optional<SwitchoverRecord> ask(Session session, DatabaseUri uri) throws SQLException;
   }
@@ -130,11 +155,13 @@ public record SwitchoverRecord(
 
   /** A plain promotion fences the site too, but has stopped the source anew. */
   public boolean hasFenced(Session target) throws SQLException {
-    return phase != SwitchoverPhase.BEGUN
-        || (!stop.isEmpty()
-            && PromotedCheck.isPromoted(target)
-            && target.queryBoolean(
-                "SELECT basis::json ->> 'stop' = ? FROM tidemark.promotion", stop));
+    return phase != SwitchoverPhase.BEGUN || hasPromoted(target);
+  }
+
+  private boolean hasPromoted(Session target) throws SQLException {
+    return !stop.isEmpty()
+        && PromotedCheck.isPromoted(target)
+        && target.queryBoolean("SELECT basis::json ->> 'stop' = ? FROM tidemark.promotion", stop);
   }
 
   public SwitchoverRecord in(SwitchoverPhase next) {

@@ -72,7 +72,7 @@ public final class Demoter {
       Demotions next =
           comparison.review(
               troubled(status, late),
-              !late.isEmpty(),
+              !late.isEmpty() || awaitsTable(status),
               timed.withLinksToGates(reports),
               System.nanoTime());
       if (!next.equals(inForce)) {
@@ -93,6 +93,16 @@ public final class Demoter {
         .toList();
   }
 
+  /** It is capture that opens a table, so its link decides for how long. */
+  private static boolean awaitsTable(Optional<Status> status) {
+    return status.stream()
+        .flatMap(it -> it.sites().stream())
+        .anyMatch(
+            site ->
+                site.waitingFor() != null
+                    && site.waitingFor().cause() == Status.Cause.CLOSED_TABLE);
+  }
+
   private List<String> troubled(Optional<Status> status, List<Site> late) {
     List<String> servers = new ArrayList<>();
     if (!late.isEmpty()) {
@@ -100,13 +110,7 @@ public final class Demoter {
           List.of(TimedServers.SOURCE, TimedServers.node(self.name()), TimedServers.QUEUES));
       servers.addAll(timed.linksToGates());
     }
-    // It is capture that opens a table.
-    if (status.stream()
-        .flatMap(it -> it.sites().stream())
-        .anyMatch(
-            site ->
-                site.waitingFor() != null
-                    && site.waitingFor().cause() == Status.Cause.CLOSED_TABLE)) {
+    if (awaitsTable(status)) {
       servers.addAll(List.of(TimedServers.SOURCE, TimedServers.QUEUES));
     }
     for (Site site : late) {
