@@ -21,7 +21,24 @@ Such a deletion is the row's last, and by the commit its id has been read. The i
 This is from knowledge of PostgreSQL's design and from the variants in `RetriedDdlTest`, and is no proof.
 
 `SqlDecoder` still asks for streaming, to notice a large transaction. It gives up at the first streamed block, and passes none on.
+`ReportScan` streams too. It takes only logical messages, about which no catalog decides, and an error only closes the tables in doubt. Without streaming it would meet the quadratic time below.
 
 ## Cost
+One transaction into one table with `decoding = "logical"` and four channels, left open for 20 s. Single runs on four cores that were shared with both servers and other tests, with `fsync = off`.
+
+| Seconds from the commit until it shows | `c97154d8` | Now | Spilled now |
+|---|--:|--:|--:|
+| 2 million short rows, PostgreSQL 15 | 0.4 | 7.0 | 392 MB at most |
+| 600,000 savepoints with a row each, 15 | 1.3 | 3.3 | Nearly nothing |
+| The same on 18 | Not run | 9.8 | 479 MB |
+
+Other commits were 0.1 to 0.2 s late before that commit.
+
 - `logical_decoding_work_mem` was 4 MB, for short bursts. It is now the source's own setting, so that less is spilled and an operator can raise it.
 - Capture cannot see an open large transaction under the walsender. So after a restart beside one, the parallel decoders may be tried in vain.
+
+## What went wrong
+At first the 600,000 savepoints had not arrived after four minutes on 15. Before 17, PostgreSQL spills the largest *sub*transaction, here one row, and searches all of them to find it. Streaming had taken the whole transaction at once.
+
+A limit of 1 GB for every walsender ended that too, but would let any large batch take that much of a small source's memory. So `DecodingMemory` raises it only when `pg_stat_replication_slots` shows many small spills.
+The walsender is replaced for that, and again when the transaction has ended. `SilentRollbackTest.veryManySavepointsGetMemoryUntilTheirCommit` shows the first.

@@ -10,7 +10,7 @@ It showed on PostgreSQL 15 and 16.14, and in none of five runs on 16.16.
 
 **Cause.** The walsender misreads the catalogs, and neither savepoint shows in the stream. `lo_put` advances the command id without an invalidation, so the commit record looks plain, and `StreamDoubts` sees no reason to decode it again.
 
-**Fix.** [No walsender streams any more](../no-streaming.md), and neither does `ReportScan`. At the commit PostgreSQL has all the command ids. So nothing depends on which transactions look harmless, or on a second decoding, also after "WAL has changed".
+**Fix.** [No walsender streams any more](../no-streaming.md). At the commit PostgreSQL has all the command ids. So nothing depends on which transactions look harmless, or on a second decoding, also after "WAL has changed".
 
 **Cost.** Under logical decoding a large transaction is spilled to the source's disk, and later commits wait while it is sent and applied. That page has the figures.
 

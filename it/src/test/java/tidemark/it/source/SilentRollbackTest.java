@@ -6,6 +6,8 @@ import static tidemark.it.fixture.Replication.eventually;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -88,6 +90,44 @@ class SilentRollbackTest {
         replication.run().restart();
         replication.assertSameAfter("INSERT INTO t VALUES (2, 'later')");
         assertThat(replication.run().log()).doesNotContain("ERROR");
+      }
+    }
+  }
+
+  /** Spilling each of them would take quadratic time. */
+  @SideBySide
+  @Test
+  void veryManySavepointsGetMemoryUntilTheirCommit() throws SQLException {
+    Map<String, String> settings =
+        Map.of("shared_buffers", "32MB", "logical_decoding_work_mem", "1MB");
+    String savepoints =
+        """
+        DO $$ BEGIN FOR i IN 1..%d LOOP
+          BEGIN INSERT INTO t DEFAULT VALUES; EXCEPTION WHEN unique_violation THEN END;
+        END LOOP; END $$""";
+    String walsender = "SELECT max(active_pid) FROM pg_replication_slots WHERE NOT temporary";
+    String spilled =
+        "SELECT spill_txns FROM pg_stat_replication_slots JOIN pg_replication_slots USING (slot_name) WHERE NOT temporary";
+    try (Postgres server = Postgres.start(Postgres.Version.V15, settings)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE t (k serial PRIMARY KEY); CREATE TABLE other (k serial PRIMARY KEY)");
+      try (Replication replication =
+              Replication.between(source, Servers.newDatabase(), Replication::logical);
+          Connection client = source.connect();
+          Statement open = client.createStatement()) {
+        replication.catchUp();
+        pass(replication);
+        pass(replication); // Capture has now seen what this walsender had spilled before.
+        String first = source.value(walsender);
+        open.execute("BEGIN; " + savepoints.formatted(10_000));
+        eventually(() -> assertThat(source.value(walsender)).isNotIn(first, null, ""));
+        pass(replication);
+        String before = source.value(spilled);
+        open.execute(savepoints.formatted(5000) + "; COMMIT");
+        replication.assertSame();
+        assertThat(source.value(spilled)).isEqualTo(before);
+        assertThat(replication.run().log()).containsOnlyOnce("following the source's WAL");
       }
     }
   }

@@ -21,9 +21,11 @@ final class ReplaceableWalsender implements MessageStream {
   private final SourceNetworkPath path;
   private final SameServer connector;
   private final Source.Slot slot;
+  private final DecodingMemory memory;
 
   private Scope scope;
   private int pid;
+  private int kilobytes;
   private volatile Walsender walsender;
   private SilenceWatch.Heard backlog;
   private Lsn released = Lsn.ZERO;
@@ -37,6 +39,7 @@ final class ReplaceableWalsender implements MessageStream {
       SourceNetworkPath path,
       SameServer connector,
       Source.Slot slot,
+      DecodingMemory memory,
       Session first,
       Lsn from)
       throws SQLException {
@@ -45,6 +48,7 @@ final class ReplaceableWalsender implements MessageStream {
     this.path = path;
     this.connector = connector;
     this.slot = slot;
+    this.memory = memory;
     scope = owner.own(new Scope());
     scope.ownConnection(first.connection());
     start(first, from);
@@ -52,6 +56,8 @@ final class ReplaceableWalsender implements MessageStream {
 
   private void start(Session sender, Lsn from) throws SQLException {
     pid = sender.backendPid();
+    kilobytes = memory.kilobytes();
+    DecodingMemory.allow(sender, kilobytes);
     backlog = SilenceWatch.ask(sender, slot.name());
     walsender = Walsender.start(scope, database, path, sender, slot.name(), from);
   }
@@ -59,6 +65,15 @@ final class ReplaceableWalsender implements MessageStream {
   /** The source's WAL just before the present walsender was started. */
   SilenceWatch.Heard backlog() {
     return backlog;
+  }
+
+  /** The {@link DecodingMemory#kilobytes} that the present one was started with. */
+  int kilobytes() {
+    return kilobytes;
+  }
+
+  boolean needsOtherMemory() {
+    return kilobytes != memory.kilobytes();
   }
 
   /** The new one sends the commits after {@code from}. It takes two of max_wal_senders. */

@@ -28,7 +28,10 @@ final class ReportScan {
 
   private ReportScan() {}
 
-  /** Passes on the signed messages of the commits between two LSNs. */
+  /**
+   * Passes on the signed messages of the commits between two LSNs. Those of large transactions that
+   * did not commit there may be among them.
+   */
   static void run(Database database, String slot, Lsn from, Lsn to, Consumer<SourceMessage> taker)
       throws IOException, SQLException {
     try (Scope scope = new Scope()) {

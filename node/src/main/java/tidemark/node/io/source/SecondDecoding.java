@@ -61,12 +61,11 @@ final class SecondDecoding implements MessageStream {
 
   private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /**
-   * A frozen capture must not keep the copy, which holds back WAL. What is usually reread is not
-   * spilled.
-   */
-  private static final String SETTINGS =
-      "SET idle_session_timeout = '1min'; SET logical_decoding_work_mem = '128MB'";
+  /** A frozen capture must not keep the copy, which holds back WAL. */
+  private static final String SETTINGS = "SET idle_session_timeout = '1min'";
+
+  /** What is usually reread is not spilled. */
+  private static final int LEAST_KILOBYTES = 128 << 10;
 
   private static final long PING_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -122,6 +121,9 @@ final class SecondDecoding implements MessageStream {
   @Override
   public byte[] next() throws IOException, SQLException {
     while (true) {
+      if (!isInTransaction && walsender.needsOtherMemory()) {
+        replaceWalsender(decoded);
+      }
       byte[] message = walsender.next();
       boolean isKeepalive = message.length > 0 && message[0] == 'k';
       if (isKeepalive ? confirmKeepalive(message) : confirmData(message)) {
@@ -223,7 +225,6 @@ final class SecondDecoding implements MessageStream {
       WARNINGS.warn(
           "the source cannot decode its WAL a second time, so capture reads it with one walsender after another: "
               + Database.firstLine(e));
-      close();
       retryNanos = System.nanoTime() + RETRY_NANOS;
       return false;
     }
@@ -233,6 +234,8 @@ final class SecondDecoding implements MessageStream {
     if (silences.isEmpty()) {
       watchIfDear(walsender.backlog());
     }
+    close();
+    expected.clear();
     walsender.replace(passed);
     if (!walsender.backlog().flushed().covers(sent)) {
       throw changed(sent);
@@ -298,6 +301,7 @@ final class SecondDecoding implements MessageStream {
     connection = scope.own(new Scope());
     Session opened = opener.open(connection);
     opened.execute(SqlDecoder.SETTINGS + ";" + SETTINGS);
+    DecodingMemory.allow(opened, Math.max(LEAST_KILOBYTES, walsender.kilobytes()));
     UnconvertedText.request(opened);
     opened.withNetworkTimeout(Duration.ZERO); // It is silent until all has been decoded.
     if (!opened.queryBoolean(COPY_SLOT, slot, copyName(opened))) {

@@ -51,6 +51,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private final Database database;
   private final Source.Slot slot;
   private final BacklogPlanner backlogPlanner;
+  private final DecodingMemory memory;
   private final StandbySnapshotRequester standbySnapshots = new StandbySnapshotRequester();
   private volatile Scope connection = new Scope();
   private volatile Scope connecting = new Scope();
@@ -70,7 +71,9 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
    */
   private Optional<Lsn> walEnd = Optional.empty();
 
-  SourceHealthWatch(Database database, Source.Slot slot, BacklogPlanner backlogPlanner) {
+  SourceHealthWatch(
+      Database database, Source.Slot slot, BacklogPlanner backlogPlanner, DecodingMemory memory) {
+    this.memory = memory;
     this.backlogPlanner = backlogPlanner;
     this.database = database;
     this.slot = slot;
@@ -154,6 +157,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
       raiseReadLimit(session);
     }
     forceWalFlush(session);
+    memory.poll(session, slot.name());
     if (walEnd.isPresent()) {
       standbySnapshots.addIfDue(session, walEnd.get());
     }
