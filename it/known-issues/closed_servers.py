@@ -17,16 +17,3 @@ def old_disk_answers_by_its_old_views_and_functions(rig):
     rig.replica.restore(image)
     answer = attempt(rig.replica, query)
     assert refused(answer), f"a reader got (2, 200), and then {answer}"
-
-
-@expected_to_fail("a-placeholder-denies-what-the-source-has-granted", fails_with="gets 42501")
-@case(Cluster, **SINGLE)
-def ordinary_role_cannot_retry_before_a_rebuild(rig):
-    """A single server returns empty while the source is down, so its rebuild cannot begin."""
-    rig.follow(BANK + "GRANT SELECT ON accounts TO PUBLIC")
-    rig.source.stop()
-    rig.replica.wipe()
-    rig.replica.admin("CREATE ROLE analyst")
-    assert eventually(lambda: refused(attempt(rig.replica, "TABLE accounts")), 150), "the set-up has failed"
-    answer = attempt(rig.replica, "SET ROLE analyst; TABLE accounts")
-    assert refused(answer), f"the role gets {answer}"

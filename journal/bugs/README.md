@@ -70,7 +70,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stall | [DDL that waits for a synchronous standby holds up all tables](ddl-that-waits-for-a-standby-holds-up-capture.md) |
 | Stall | [Taking back a rolled-back insert reads all alike rows of a keyless table, for each slice](a-rollback-reads-all-alike-rows-for-each-slice.md) |
 | Stall | [`VACUUM FULL` and a new column cause a resync, if Tidemark is down for both](vacuum-full-and-a-new-column-in-an-outage-cause-a-resync.md) |
-| Status | [Before a rebuild begins, an ordinary role gets 42501 in place of 40001](a-placeholder-denies-what-the-source-has-granted.md) |
 | Status | [On a head, `UPDATE` or `DELETE` fails if a split table of 1,594 columns is in its `FROM`](update-from-the-widest-table-fails-on-a-head.md) |
 | Status | [The stub of a missing table says that a column does not exist](a-stub-says-that-a-column-is-missing.md) |
 | Status | [With a lost slot, `resync --all --no-wait` gets past a pause](a-resync-that-does-not-wait-misses-a-pause.md) |
@@ -982,6 +981,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [After a move of the database, capture tried for ever and named no remedy](database-move-named-no-remedy.md) |
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
 | Status | [An upgrade enabled a disabled event trigger whose definition had changed](an-upgrade-enabled-a-disabled-event-trigger.md) |
+| Status | [Before a rebuild begins, an ordinary role gets 42501 in place of 40001](a-placeholder-denies-what-the-source-has-granted.md) |
 | Status | [During a sync, an ordinary role got 42501 in place of 40001](a-sync-denies-what-the-source-has-granted.md) |
 | Status | [For its first seconds, a new gate did not name a table that refused](new-gate-does-not-yet-name-a-table-that-refuses.md) |
 | Status | [No status told of a lost cut-off](no-status-told-of-a-lost-cutoff.md) |

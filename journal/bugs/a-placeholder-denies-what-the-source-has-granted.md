@@ -1,17 +1,20 @@
 # Before a rebuild begins, an ordinary role gets 42501 in place of 40001
 
-Open. Status.
+Fixed. Status.
 
-**Found by.** An independent test of the cluster under load and faults. It is what [the fix for a sync](a-sync-denies-what-the-source-has-granted.md) has left.
+**Found by.** An independent test of the cluster under load and faults. It is what [the fix for a sync](a-sync-denies-what-the-source-has-granted.md) had left.
 
 **How it showed.** An emptied single server has placeholders until its rebuild has made the views. A role with the source's `SELECT` got "permission denied" from them, which no client retries.
-By reading, so it is outside schema `public` on an emptied head that no gate looks after. It is also so for a moment when a head makes a new table ahead of its commit, as a spare does, or the active one in a large migration.
-A table that is dropped and made again as a sync or rebuild begins gives it until the site opens: the early grants come from a later reading, which has another OID for that name.
+So it was outside schema `public` on an emptied head that no gate looked after, and for a moment when a head made a new table ahead of its commit.
+A table that was dropped and made again as a sync or rebuild began gave it throughout.
 
-**Cause.** PostgreSQL checks privileges before the guard runs. Placeholders are made from the catalog, which has no grants.
+**Cause.** PostgreSQL checks privileges before the guard runs. Placeholders are made from the catalog, which has no grants. A head asked for the early grants only once. A sync's come from a later reading, which had another OID for that name.
 
-**What was tried.** Nothing was built. A grant to everyone would have to be told from an operator's when the placeholder becomes the view, and would not open the schema.
+**Fix.** An emptied server's placeholders are open to all, and so are the schemas that are made for them (`open-placeholders.sql`). The grant is on the columns, so an operator's on the table stays.
+It is recorded, and ends under the lock that makes the view. A schema's ends when the source's grants are known.
+A head takes the grants of new tables from the reports of their commits. A sync falls back on the grants of the table that has the name later.
 
-**How to avoid it.** Begin with `SELECT tidemark.consistent_lsn()` in a statement of its own.
+**Cost.** A head asks a copy once more for a commit that creates tables. What an operator grants to `PUBLIC` on those columns or schemas before the rebuild has begun is revoked too.
+By reading, a table that was made again can still give 42501 between the sync's first LSN and its drop, which is among the first commits to be applied.
 
-**Test.** `ordinary_role_cannot_retry_before_a_rebuild` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `OpeningTest.theSourcesReadersCanRetryOnAnEmptiedServerAndNoOneKeepsMore` and `aSpareHeadRefusesWith40001AndTakesOverWithTheSourcesMemberships`; `KnownTablesTest.anEmptiedHeadKnowsItsTablesWhileAllAreCopiedAgain`.

@@ -10,7 +10,7 @@ The promise check also got it a few times for a table that had just been created
 **Cause.** PostgreSQL checks privileges before the guard runs, and the source's grants were made only when the view's LSN was published. A single server makes a new table's view before that, and a head reopens a table without publishing.
 
 **Fix.** A new view gets the source's grants in the transaction that makes it, and so does its schema (`EarlyGrants`, `early-grants.sql`). They come from the sync's first reading, from a peer or a shard, or from the commit's own report.
-They count as carried, so following corrects them before the view answers, and a promotion does not take them for the replica's own. [Placeholders still deny](a-placeholder-denies-what-the-source-has-granted.md).
+They count as carried, so following corrects them before the view answers, and a promotion does not take them for the replica's own. [Placeholders were left](a-placeholder-denies-what-the-source-has-granted.md).
 
 **What was rejected.** A grant to everyone until the LSN is published. `REVOKE` takes no lock, so a session could keep that privilege in its cache for one more statement, and read the rows.
 

@@ -199,7 +199,7 @@ class KnownTablesTest {
     try (Postgres sourceServer = Site.smallServer();
         Site site = Site.start(new Site.Layout(1, 1, 1, false), Site::smallServer)) {
       Database source = sourceServer.createDatabase("source");
-      source.execute(SCHEMA);
+      source.execute(SCHEMA, "CREATE SCHEMA books; CREATE TABLE books.ledger (n int)");
       try (Replication replication = Replication.between(source, site, UnaryOperator.identity());
           Connection writer = source.connect()) {
         replication.catchUp();
@@ -214,9 +214,14 @@ class KnownTablesTest {
         head.wipe();
         head.postgres().restart();
         eventually(() -> assertThat(refusal(head.database(), "TABLE t")).isEqualTo("40001"));
+        assertThat(refusal(head.database(), "SET ROLE pg_checkpoint; TABLE books.ledger"))
+            .isEqualTo("40001");
 
         state(writer, "COMMIT");
         replication.assertSameAfter("INSERT INTO t VALUES (1, 'up')");
+        assertThat(
+                refusal(head.database(), "SET ROLE pg_checkpoint; SELECT 'books.ledger'::regclass"))
+            .isEqualTo("42501");
       }
     }
   }

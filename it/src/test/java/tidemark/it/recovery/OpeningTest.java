@@ -133,6 +133,70 @@ class OpeningTest {
 
   @SideBySide
   @Test
+  void theSourcesReadersCanRetryOnAnEmptiedServerAndNoOneKeepsMore() throws SQLException {
+    String remade =
+        "CREATE TABLE books.remade (n int); GRANT SELECT ON books.remade TO pg_checkpoint";
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE SCHEMA books; CREATE TABLE books.ledger AS SELECT 1 AS n; CREATE TABLE books.secret AS SELECT 1 AS n;
+        GRANT USAGE ON SCHEMA books TO pg_checkpoint; GRANT SELECT ON books.ledger TO pg_checkpoint;
+        CREATE TABLE books.retyped (n int); CREATE SCHEMA doomed; CREATE TABLE doomed.t (n int)
+        """,
+        remade);
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = Replication.between(source, site, it -> it)) {
+      Site.Server server = site.servers().get(0);
+      Database replica = server.database();
+      Function<String, String> reading =
+          table -> refusal(replica, "SET ROLE pg_checkpoint; TABLE books." + table);
+      replication.catchUp();
+
+      // The rebuild's snapshot has to wait for this transaction.
+      try (OpenTransaction writer =
+          OpenTransaction.on(source, "BEGIN; SELECT pg_current_xact_id()")) {
+        server.postgres().halt();
+        server.wipe();
+        server.postgres().restart();
+        eventually(() -> assertThat(refusal(replica, "TABLE books.ledger")).isEqualTo("40001"));
+        assertThat(reading.apply("ledger")).isEqualTo("40001");
+
+        replica.execute("CREATE VIEW mine AS TABLE books.retyped", InitialSyncBlocker.BLOCKER);
+        InitialSyncBlocker.allow(replica, 0, 0);
+        source.execute("ALTER TABLE books.retyped ALTER n TYPE text; DROP SCHEMA doomed CASCADE");
+        // This holds the rebuild between its snapshot and its first reading of the definitions.
+        try (OpenTransaction stall =
+            OpenTransaction.on(
+                replica, "BEGIN READ WRITE; LOCK tidemark_data.stage IN SHARE MODE")) {
+          writer.execute("COMMIT");
+          replication.awaitRows(
+              replica,
+              "SELECT count(*) FROM pg_locks WHERE relation = 'tidemark_data.stage'::regclass AND NOT granted",
+              "1");
+          source.execute("DROP TABLE books.remade; " + remade);
+          stall.execute("ROLLBACK");
+        }
+      }
+      replication.awaitRows(
+          replica, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'", "t");
+      assertThat(Stream.of("ledger", "remade", "secret").map(reading))
+          .containsExactly("40001", "40001", "42501");
+
+      InitialSyncBlocker.allow(replica, -100, 100);
+      replication.catchUp();
+      eventually(() -> assertThat(reading.apply("remade")).isEmpty());
+      assertThat(Stream.of("ledger", "retyped", "secret").map(reading))
+          .containsExactly("", "42501", "42501");
+      assertThat(
+              replica.rows(
+                  "SELECT nspname FROM pg_namespace WHERE nspname IN ('books', 'doomed')"
+                      + " AND has_schema_privilege('public', oid, 'USAGE')"))
+          .isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
   void aSpareHeadRefusesWith40001AndTakesOverWithTheSourcesMemberships() throws SQLException {
     try (Postgres sourceServer = Site.smallServer();
         Site site = Site.start(new Site.Layout(1, 1, 2, false), OpeningTest::server);
@@ -151,6 +215,20 @@ class OpeningTest {
                 assertThat(refusal(second.database(), AS_ANALYST + "TABLE " + name))
                     .isEqualTo("40001"));
       }
+
+      // A spare makes a new table before it follows that commit's definitions, which this stalls.
+      second
+          .database()
+          .execute(
+              "CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE lock_not_available; END'",
+              "CREATE TRIGGER stall BEFORE DELETE ON tidemark.unfollowed EXECUTE FUNCTION stall()");
+      replication
+          .source()
+          .execute(
+              "CREATE SCHEMA ahead; CREATE TABLE ahead.t (n int); GRANT USAGE ON SCHEMA ahead TO auditors; GRANT SELECT ON ahead.t TO auditors");
+      replication.awaitRows(second.database(), "SELECT count(to_regclass('ahead.t'))", "1");
+      assertThat(refusal(second.database(), AS_ANALYST + "TABLE ahead.t")).isEqualTo("40001");
+      replication.catchUp();
 
       first.postgres().stop();
       revokeMembership(replication, site);

@@ -236,7 +236,7 @@ public final class CopyLoader {
     }
     List<Table> missing = withoutName(catalog);
     for (List<Table> some : Lists.partition(missing, PLACEHOLDERS_PER_TRANSACTION)) {
-      execute(PlaceholderViews.script(some));
+      execute(PlaceholderViews.openScript(some));
     }
   }
 

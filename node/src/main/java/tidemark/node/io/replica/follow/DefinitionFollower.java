@@ -62,10 +62,16 @@ public final class DefinitionFollower {
     server.call("UPDATE tidemark_data.following SET mark = ?", mark);
   }
 
-  /** See {@link EarlyGrants}. Empty if no copy can tell yet. */
-  public String earlyGrants(Session server, Lsn lsn) throws SQLException {
+  /**
+   * See {@link EarlyGrants}. Empty if no copy can tell yet.
+   *
+   * @param known the server has those up to this LSN, if any
+   */
+  public String earlyGrants(Session server, Optional<Lsn> known, Lsn lsn) throws SQLException {
     try {
-      return EarlyGrants.of(kind.definitions(server), lsn);
+      return known.isEmpty()
+          ? EarlyGrants.of(kind.definitions(server), lsn)
+          : EarlyGrants.of(kind.definitions(server), known.get(), lsn);
     } catch (SQLException e) {
       if (!Database.isUnavailable(e)) {
         throw e;

@@ -41,11 +41,21 @@ public final class EarlyGrants {
 
   /** For the objects of one command. */
   public static String of(SchemaChange.Redefined report, Lsn commit) {
-    DefinitionReplay replay =
-        new DefinitionReplay(
-            new DefinitionReading(Lsn.ZERO, Lsn.ZERO, 0, "{}", TransactionSnapshot.NONE));
+    DefinitionReplay replay = fromNothing();
     replay.apply(commit, report);
     return of(replay, commit);
+  }
+
+  /** For the objects of the commits between these LSNs. */
+  static String of(DefinitionStore store, Lsn above, Lsn upTo) throws SQLException {
+    DefinitionReplay replay = fromNothing();
+    store.replay(replay, above, upTo);
+    return of(replay, upTo);
+  }
+
+  private static DefinitionReplay fromNothing() {
+    return new DefinitionReplay(
+        new DefinitionReading(Lsn.ZERO, Lsn.ZERO, 0, "{}", TransactionSnapshot.NONE));
   }
 
   private static String of(DefinitionReplay replay, Lsn lsn) {

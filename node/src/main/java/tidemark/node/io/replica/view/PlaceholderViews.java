@@ -74,6 +74,29 @@ public record PlaceholderViews(Session session) {
         .collect(Collectors.joining(";\n"));
   }
 
+  /** As {@link #script}, for an emptied server. See {@code open-placeholders.sql}. */
+  public static String openScript(List<Table> tables) {
+    return Stream.concat(
+            Stream.of(openSchemas(tables)),
+            tables.stream().map(table -> ifPossible(openDefinition(table))))
+        .collect(Collectors.joining(";\n"));
+  }
+
+  /** The statements that make these tables' missing schemas, open to all for the time being. */
+  public static String openSchemas(List<Table> tables) {
+    return tables.stream()
+        .map(table -> Sql.literal(table.schema()))
+        .distinct()
+        .map(schema -> ifPossible("SELECT tidemark_data.make_open_schema(%s)".formatted(schema)))
+        .collect(Collectors.joining(";\n"));
+  }
+
+  private static String openDefinition(Table table) {
+    String opening =
+        "SELECT tidemark_data.open_placeholder(%s)".formatted(Sql.literal(Sql.name(table)));
+    return inSameSchema(table, definition(table, "") + opening);
+  }
+
   /**
    * For a head. Any role may select from these, or it would get 42501 and not 40001. They never
    * become real views: {@link #removeFromHead} comes before every change.
@@ -142,8 +165,11 @@ public record PlaceholderViews(Session session) {
   }
 
   private static String definitionForAll(Table table, String condition) {
-    String statements =
-        definition(table, condition) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC";
+    return inSameSchema(
+        table, definition(table, condition) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC");
+  }
+
+  private static String inSameSchema(Table table, String statements) {
     return "SELECT tidemark_data.in_same_schema(%s, %s)"
         .formatted(Sql.literal(table.schema()), Sql.literal(statements));
   }

@@ -280,6 +280,7 @@ public final class ReaderViews {
     Set<Integer> relations = new HashSet<>(changed);
     relations.add(NO_RELATION);
     FormerViews formers = new FormerViews(session);
+    session.call("SELECT tidemark_data.close_opened()");
     // During a sync, nothing refuses a REVOKE on a placeholder.
     formers.passOnGrants(relation -> false, successors(), false);
     formers.reattach(relations, successors());

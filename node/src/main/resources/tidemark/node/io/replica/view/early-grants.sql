@@ -17,7 +17,10 @@ BEGIN
   -- Of the sessions that make views side by side, only one gets to grant.
   INSERT INTO tidemark_data.followed (object, kind, made, made_name, granted, due_at)
   SELECT object, kind, id, name, tidemark_data.grants_for(wanted), lsn FROM tidemark_data.expected
-  WHERE kind = 'SCHEMA' AND wanted ->> 'name' = name ORDER BY lsn DESC LIMIT 1
+  WHERE kind = 'SCHEMA' AND wanted ->> 'name' = name
+    -- The tables of a schema that is about to give up the name may still answer.
+    AND NOT EXISTS (SELECT FROM tidemark_data.followed WHERE kind = 'SCHEMA' AND wanted ->> 'name' = name)
+  ORDER BY lsn DESC LIMIT 1
   ON CONFLICT DO NOTHING RETURNING granted INTO grants;
   PERFORM tidemark_data.change_grants('SCHEMA', id, '[]', grants) WHERE FOUND;
   -- One that has been empty so far has only now been made here.
@@ -60,4 +63,5 @@ BEGIN
   LOOP
     PERFORM tidemark_data.grant_early(e);
   END LOOP;
+  PERFORM tidemark_data.close_schemas();
 END $$;

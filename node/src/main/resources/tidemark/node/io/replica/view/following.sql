@@ -65,6 +65,7 @@ BEGIN
   END IF;
   PERFORM tidemark_data.find_extra_memberships() FROM tidemark_data.followed WHERE kind = 'SETTINGS' AND due_at IS NOT NULL;
   PERFORM tidemark_data.reconsider(false) WHERE has_new_roles;
+  PERFORM tidemark_data.close_opened() WHERE EXISTS (TABLE tidemark_data.opened);
   DELETE FROM tidemark_data.expected e WHERE e.lsn <= follow.lsn;
   PERFORM tidemark_data.find_catalog_readers()
   WHERE EXISTS (SELECT FROM tidemark_data.followed WHERE due_at = 0 AND kind || '' IN ('VIEW', 'ROUTINE')

@@ -5,7 +5,8 @@ SELECT tidemark_data.pass_on_usage(
   (SELECT array_agg(item) FROM unnest(coalesce(nspacl, acldefault('n', nspowner))) item
    WHERE (SELECT grantee FROM aclexplode(ARRAY[item]) LIMIT 1) NOT IN (
      SELECT grantee FROM tidemark_data.followed, tidemark_data.grantees(granted) WHERE kind = 'SCHEMA' AND made_name = quote_ident(nspname)
-     UNION ALL SELECT unnest(ARRAY[0, 'pg_database_owner'::regrole::oid]) WHERE nspname = 'public')),
+     UNION ALL SELECT unnest(ARRAY[0, 'pg_database_owner'::regrole::oid]) WHERE nspname = 'public'
+     UNION ALL SELECT 0 FROM tidemark_data.opened WHERE schema = n.oid)),
   new_name::name)
 FROM unnest(?::text[], ?::text[]) renamed(new_name, old_name) JOIN pg_namespace n ON nspname = old_name::name
 WHERE EXISTS (SELECT FROM tidemark_data.view_schema WHERE schema = n.oid AND name = nspname)

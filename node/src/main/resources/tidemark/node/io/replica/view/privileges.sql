@@ -12,3 +12,4 @@ FROM (SELECT ?::text, ?::text[], ?::text[], to_regclass(?)) given(new_view, old_
     JOIN pg_attribute ON attrelid = old_view AND attname = old_name::name AND new_name IS NOT NULL) lists(attname, list),
   aclexplode(list)
 WHERE tidemark.has_trusted_owner(old_view)
+  AND NOT (grantee = 0 AND attname IS NOT NULL AND EXISTS (SELECT FROM tidemark_data.opened WHERE view = old_view))
