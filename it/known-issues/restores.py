@@ -244,7 +244,7 @@ def revert_splices_the_replication_stream(rig):
             rig.source.sql(f"INSERT INTO words VALUES ('row-that-is-kept {row}')")
             replicate(rig, 2 * row + 1, rig.replica)
             splicing.clear()
-            assert not rig.replica.sql("SELECT FROM words WHERE word ~ 'lost'"), "the replica has the lost row, and goes on"
+            assert not rig.replica.sql("SELECT word FROM words WHERE word ~ 'lost'"), "the replica has the lost row, and goes on"
 
 
 @expected_to_fail("a-copy-that-capture-missed-on-its-return-needs-an-operator", fails_with="the second site waits for an operator")
