@@ -600,6 +600,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A clone took the idle slot of the original](a-clone-can-still-pass-for-the-original.md) |
 | Stop | [A cluster of one node stopped when a second was added to its file](a-cluster-of-one-node-could-not-grow.md) |
 | Stop | [A command that root ran shut out the cluster's own user](roots-command-shut-out-the-clusters-own-user.md) |
+| Stop | [A commit of the physical decoder passed for a restore when a walsender read it again](a-physical-commit-across-a-renamed-label-passed-for-a-restore.md) |
 | Stop | [A commit that came again with other changes stopped the site](a-commit-that-comes-again-with-other-changes-stops-the-site.md) |
 | Stop | [A commit that was open across a renamed label passed for a restore](a-commit-across-a-renamed-label-passed-for-a-restore.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |

@@ -9,7 +9,7 @@ Fixed. Stop.
 **Cause.** A walsender prints the old label or the new one, as its caches decide. So the second one gave another digest.
 
 **Fix.** If any table has a type of the user's, a walsender's commits go on only once their note is on the source's disk.
-The physical decoder prints the old label each time. Its commits still rely on the digest, which may differ if a walsender has to read them again.
+The physical decoder prints the old label each time. Its commits [wait in the same way after DDL](a-physical-commit-across-a-renamed-label-passed-for-a-restore.md).
 
 **Cost.** One flush of the source's WAL for each look, under logical decoding.
 

@@ -55,7 +55,7 @@ import tidemark.node.io.source.physical.StoredCatalogs;
 
 /** {@code decoding = "physical"} in a running replicator. */
 class PhysicalDecodingTest {
-  private static final String PHYSICAL_COMMAND = "REPLICATION PHYSICAL";
+  static final String PHYSICAL_COMMAND = "REPLICATION PHYSICAL";
   private static final String WALSENDER =
       "SELECT pid FROM pg_stat_replication WHERE application_name = 'tidemark capture'";
   private static final String PHYSICAL_READER =

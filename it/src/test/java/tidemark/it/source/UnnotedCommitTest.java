@@ -137,6 +137,52 @@ class UnnotedCommitTest {
     }
   }
 
+  /** The physical decoder prints the old label, and a walsender the one that it has last met. */
+  @SideBySide
+  @Test
+  void norDoesOneOfThePhysicalDecoderThatAWalsenderReadsAgain() throws IOException, SQLException {
+    CompletableFuture<Void> isKilled = new CompletableFuture<>();
+    CompletableFuture<Void> isNoting = new CompletableFuture<>();
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      Database source =
+          createSource(
+              server,
+              "CREATE TYPE state AS ENUM ('open'); CREATE TABLE holds (id int PRIMARY KEY, state state)");
+      try (Replication replication =
+          PhysicalDecodingTest.start(new Database(proxy.port(), source.name()))) {
+        PhysicalDecodingTest.awaitPhysical(replication);
+        try (OpenTransaction writer =
+            OpenTransaction.on(source, "BEGIN; INSERT INTO holds VALUES (1, 'open')")) {
+          source.execute("ALTER TYPE state RENAME VALUE 'open' TO 'active'");
+          replication.run().pause();
+          source.execute("INSERT INTO holds VALUES (2, 'active')");
+          writer.execute("COMMIT");
+        }
+        proxy.observe(
+            (client, request) -> {
+              if (request.contains(NOTE)) {
+                isNoting.complete(null);
+                isKilled.join();
+                throw new UncheckedIOException(new IOException("the note is lost"));
+              }
+            });
+        replication.run().resume();
+        Replication.eventually(() -> assertThat(isNoting).isDone());
+        Wait.sleep(Duration.ofSeconds(2)); // What has gone on reaches the queues.
+        replication.run().kill();
+        proxy.observe((client, request) -> {});
+        isKilled.complete(null);
+        proxy.replace(PhysicalDecodingTest.PHYSICAL_COMMAND, "REPLICATION REFUSED!");
+        replication.run().restart();
+        replication.awaitOpen();
+        replication.assertSame();
+      } finally {
+        isKilled.complete(null);
+      }
+    }
+  }
+
   /** The note of an earlier commit can hold up the look for this one. Then it tries another. */
   private static void killAfterUnnotedCommit(Replication replication, RewritingProxy proxy) {
     long deadline = System.nanoTime() + Replication.TIMEOUT.toNanos();

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import tidemark.core.capture.OpenAcrossDdl;
 import tidemark.core.capture.SettledWal;
 import tidemark.core.ddl.QuickVersions;
 import tidemark.core.log.Lsn;
@@ -114,6 +115,14 @@ public final class SourceLook {
                     row.getLong(2) - row.getLong(3),
                     row.getLong(2),
                     nowNanos))
+        .orElseThrow();
+  }
+
+  public OpenAcrossDdl.Running running() throws SQLException {
+    return session
+        .first(
+            UNFINISHED,
+            row -> new OpenAcrossDdl.Running(row.getLong(2) - row.getLong(3), row.getLong(2)))
         .orElseThrow();
   }
 
