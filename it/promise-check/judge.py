@@ -11,7 +11,8 @@ import sys
 import time
 from bisect import bisect_left, bisect_right
 
-from common import BATCHES, CLOSER, FIXED, KINDS, WRITERS, parse_lsn
+import further
+from common import BATCHES, CLOSER, FAULTS, FIXED, KINDS, LOST_DISKS, NEVER_ALTERED, RESTARTS, WRITERS, parse_lsn
 from history import Site, Source, load
 from layout import Layout
 
@@ -34,13 +35,14 @@ PROMISES = {
     50: "the status's LSN is true", 51: "the status names a lock's holder", 52: "wait returns only when readers see it", 53: "pause holds one LSN",
     54: "verify is right", 56: "a planned promotion loses nothing", 57: "--source-lost ends at a consistent LSN", 58: "a promotion resumes",
     59: "the promoted database is the source's like", 60: "other sites go on after a promotion",
-    80: "a cut-off shows its commit, and stays",
+    80: "a cut-off shows its commit, and stays", **further.PROMISES,
 }
-HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51)
-RESTARTS, LOST_DISKS = ("kill", "stop", "power", "old", "empty", "restore", "stranger"), ("old", "empty")
-CUTS = ("cut", "mute", "deaf", "lossy", "reset", "narrow")
-FAULTS = RESTARTS + CUTS + ("freeze", "image", "full", "lock", "lose_slot", "tamper")
-NEVER_ALTERED = ("bank.tellers", "bank.holds", "bank.journal", "bank.quiet", "bank.branches", "bank.documents", "bank.bulk", "bank.indexed", *KINDS)
+HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51, 226)
+WRONG_ANSWERS = (1, 2, 3, 35, 38, 80, 149, 168, 172)
+# What else a wrong digest of these tables breaks.
+ALSO_OF_TABLE = {"bank.accounts": [108], "bank.postings": [108], "kinds.parent": [108], "bank.documents": [121], "bank.events": [122], "kinds.keyless": [122]}
+# Any statement gets this if it is being planned while the Calendar's function is replaced.
+REPLANNED = "a function has been replaced since this statement was planned"
 # What a planned promotion of this source cannot copy: excluded tables, and the rows that a materialized view has stored.
 MAY_DIFFER = r"without:(table (odd\.t?here|hidden\.t)|the stored rows of materialized view odd\.totals)"
 
@@ -86,7 +88,8 @@ class Judge:
                 continue
             self.checks[promise] += 1
             if not held:
-                if promise in (1, 2, 3, 35, 38) and entry.get("entry") in ("read", "shown"):
+                if promise in WRONG_ANSWERS and entry.get("entry") in ("read", "shown", "cutoff_read", "pin_read", "definition", "restored") \
+                        and entry.get("answer") != "42501":
                     self.wrong.add(id(entry))
                 self.broken[promise][what].append((entry["end"], f"{entry.get('server') or entry.get('site') or ''} {detail}".strip()))
         return held
@@ -100,6 +103,14 @@ class Judge:
         since = max((calm["end"] for calm in self.record["calm"] if calm["end"] < moment), default=0)
         return [line for line in self.lines if since - 0.1 <= line["start"] <= moment]
 
+    def settled_before(self, moment: float) -> float:
+        """All that began before this time had been put right 5 s before that moment, which leaves the status time to say so."""
+        return max((calm["start"] for calm in self.record["calm"] if calm["end"] < moment - 5), default=0)
+
+    def was_resynced(self, table: str, start: float, end: float) -> bool:
+        """By an operator, with a request that may still have been under way at that start."""
+        return any(note["table"] in (table, "all") and self.settled_before(start) < note["start"] < end for note in self.record["resync"])
+
     def run(self):
         for rule in (self.reads_equal_the_source, self.lsns_move_forward, self.one_head_answers, self.errors_can_be_retried,
                      self.source_is_unharmed, self.channels_stay_in_step, self.buffers_are_bounded, self.status_is_truthful,
@@ -109,6 +120,8 @@ class Judge:
                      self.cluster_serves_while_it_changes, self.selection_changes, self.users_objects_stay, self.plain_roles_will_do,
                      self.cutoffs_stay):
             rule()
+        for further_rule in further.RULES:
+            further_rule(self)
         for failure in self.record["harness_failure"]:
             self.check(HARNESS, False, "an exception", failure, failure["trace"][-400:])
         if not self.record["finished"] and not self.record["abandoned"]:
@@ -119,7 +132,8 @@ class Judge:
     # Right answers.
 
     def cutoffs_stay(self) -> None:
-        created, states = {cutoff["name"]: cutoff for cutoff in self.record["cutoff"]}, {}
+        created = {cutoff["name"]: cutoff for cutoff in self.record["cutoff"]}
+        states: dict[str, tuple[int, list[int]]] = {}
         for read in self.record["cutoff_read"]:
             name, lsn, counts = read["name"], read["lsn"], read["counts"]
             self.check(80, name not in created or created[name]["above"] < lsn <= created[name]["up_to"], "another commit", read, f"{name} is {lsn:X}")
@@ -167,7 +181,8 @@ class Judge:
             for table, digest in read["digests"]:
                 expected = source.digest(table, counts)
                 of_table = [9] * (table == "bank.batch" and bool(expected and expected[0] or digest[0])) + [16] * (table in ("bank.bulk", "bank.holds")) + \
-                           [35] * (table not in NEVER_ALTERED and table not in FIXED) + [18] * (table in KINDS)
+                           [35] * (table not in NEVER_ALTERED and table not in FIXED) + [18] * (table in KINDS) + ALSO_OF_TABLE.get(table, []) + \
+                           [138] * bool(read.get("snapshot"))
                 if expected and digest == expected[:len(digest)]:
                     self.checks.update(of_table)
                 elif read["kind"] == "outer join":
@@ -189,6 +204,7 @@ class Judge:
         self.figures["DDL"] = sum(len(write["ddl"]) for write in committed) + 2 * len(self.record["indexed"])
         self.figures["faults"] = tally(line["fault"] for line in self.lines if line["fault"] in FAULTS)
         self.figures["reads"] = f"{len(self.record['read'])}; {sensitive} of those across six tables would differ one transaction earlier"
+        self.figures["other reads"] = tally(kind for kind in ("cutoff_read", "pin_read", "definition", "restored") for _ in self.record[kind])
         self.figures["largest batch"] = max((write["delta"].get("bank.batch", [0, 0])[1] for write in committed if write["writer"] == BATCHES), default=0)
 
     def lsns_move_forward(self):
@@ -221,7 +237,7 @@ class Judge:
             else:
                 full = " with a full disk" * bool(self.struck(self.layout.servers[site.name], ["full"], error["start"] - 1, error["end"]))
                 self.checks[12] += state == "40001"
-                self.check(13, state in ("40001", "40P01", "timeout") or state[:2] in ("08", "57"), f"{state}{full}", error, detail)
+                self.check(13, further.can_be_retried(state), f"{state}{full}", error, detail)
 
     def left_out(self, site, text):
         reports = [report_of(note) for note in self.record["promoted"] if note["site"] == site.name]
@@ -320,8 +336,9 @@ class Judge:
                         self.check(48, False, f"{where} reported health while readers got no answer", answer, f"for {silence:.1f} s; {said}")
                 elif answer.get("lag_ms") is not None and age > 1.5 * answer["lag_ms"] / 1000 + stale:
                     self.check(48, False, "/status understated the lag", answer, f"{age:.1f} s behind, lag_ms {answer['lag_ms']}; {said}")
+                if answer.get("lsn"):
+                    self.check(50, not later or answer["lsn"] <= later["lsn"], f"{where} gave an LSN above that of a later read", answer, said)
                 if answer.get("lsn") and not posted:
-                    self.check(50, not later or answer["lsn"] <= later["lsn"], "an LSN above that of a later read", answer, said)
                     before = highest[bisect_left(times, answer["start"])]
                     if answer["lsn"] < before:
                         lost = self.struck(None, LOST_DISKS, answer["end"] - 60, answer["end"])
@@ -342,7 +359,7 @@ class Judge:
             for start, end in of_table:
                 if site in self.layout.waiting_sites and self.synced < start < end < self.sites[site].promoted_at:
                     faults = {line["fault"] for line in self.unsettled(end)} & {*FAULTS, "resync_all"}
-                    asked = any(note["table"] == table and note["start"] < end for note in self.record["resync"])
+                    asked = any(note["table"] == table and self.settled_before(start) < note["start"] < end for note in self.record["resync"])
                     self.check(39, asked or end - start <= self.limit(2), "a table refused" + " amid faults" * bool(faults), {"end": end, "site": site},
                                f"{table}, for {end - start:.0f} s; {sorted(faults)}")
                 named = False
@@ -363,9 +380,9 @@ class Judge:
         seen = set()
         for status in self.record["status"]:
             for table, reason in status["closed"].items():
-                if (table, reason) not in seen and status["end"] > self.synced:
-                    seen.add((table, reason))
-                    asked = any(note["table"] in (table, "all") and note["start"] < status["end"] for note in self.record["resync"])
+                if (case := (table, reason, self.settled_before(status["end"]))) not in seen and status["end"] > self.synced:
+                    seen.add(case)
+                    asked = self.was_resynced(table, status["end"], status["end"])
                     self.check(37, (asked or table not in NEVER_ALTERED) and not reason.startswith("replica"), "closed without a cause on the source", status, f"{table}: {reason}")
 
     def stalls_are_named(self):
@@ -384,12 +401,16 @@ class Judge:
     # Time.
 
     def costs(self, site, start, end):
-        """Within that time: the longest without an answer, and the longest for which the LSN stood still while the source was ahead."""
+        """Within that time: the longest without an answer, and the longest for which the LSN stood still while the source was ahead.
+
+        Promise 39 makes it stand just before a commit that closes a table. That counts from the commit that lets the table open.
+        """
         probes = site.probes[max(0, bisect_left(site.probe_ends, start) - 1):bisect_left(site.probe_ends, end)]
         times = [start] + [probe["end"] for probe in probes[1:]] + [end]
         still, moved = 0, start
         for probe, following, moment in zip(probes, probes[1:] + [None], times[1:]):
-            still = max(still, min(moment - moved, self.source.age(probe["lsn"], moment)))
+            free = self.source.reopened(probe["counts"]) if site.name in self.layout.waiting_sites else 0
+            still = max(still, min(moment - max(moved, free), self.source.age(probe["lsn"], moment)))
             moved = moment if following and following["lsn"] > probe["lsn"] else moved
         return max(b - a for a, b in zip(times, times[1:])), still
 
@@ -410,7 +431,8 @@ class Judge:
                 self.check(33, silence <= self.limit(7) and (throttled or still <= self.limit(12)), "the first site was held up", line, f"{silence:.1f} s without an answer, {still:.1f} s still; {said}")
             elif not others and len(line["group"]) == 1 and line["group"] != ["source"]:
                 self.check(21, silence <= self.limit(7), "readers got no answer", line, f"for {silence:.1f} s; {said}")
-                self.check(21, still <= self.limit(8), "the LSN stood still", line, f"for {still:.1f} s; {said}")
+                closed = any(status["closed"] for status in self.record["status"] if status["site"] == main.name and start < status["end"] < end)
+                self.check(21, still <= self.limit(8), "the LSN stood still" + " while a table was closed" * closed, line, f"for {still:.1f} s; {said}")
 
     def restarts_answer_soon(self):
         """Times a site from the moment at which its restarted servers take connections, and no other fault keeps anyone from vouching for them."""
@@ -596,7 +618,7 @@ class Judge:
             self.check(40, all(rows == joining for rows, joining in counted), "the table that joined had wrong rows", note, counted[:5])
             if all(line["fault"] == "reselect" for line in self.unsettled(note["end"])):
                 refused = [error for error in self.record["error"] if note["start"] < error["end"] < note["end"] and error["server"] == note["server"]
-                           and error["kind"] in ("probe", "kinds", "fan_out")]
+                           and error["kind"] in ("probe", "kinds", "fan_out") and not error["message"].startswith(REPLANNED)]
                 self.check(40, not refused, "other tables refused", note, [error["message"] for error in refused[:2]])
 
     def users_objects_stay(self):
@@ -638,7 +660,7 @@ class Judge:
         for promise, title in sorted(PROMISES.items()) + [(HARNESS, "the check itself works")] * (HARNESS in self.broken):
             findings = self.broken.get(promise, {})
             verdict = f"BROKEN {sum(map(len, findings.values()))} times" if findings else f"held ({self.checks[promise]})" if self.checks[promise] else "not exercised"
-            print(f"{promise:2} {title:55} {verdict}")
+            print(f"{promise:3} {title:55} {verdict}")
             for what, cases in findings.items():
                 cases.sort(key=lambda case: case[0])
                 stretches = 1 + sum(b[0] - a[0] > 5 for a, b in zip(cases, cases[1:]))

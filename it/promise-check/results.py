@@ -10,8 +10,9 @@ from history import load
 from judge import HARNESS, PROMISES, Judge
 from layout import Layout
 
-# Each promise of the list, and what checks it.
-LISTED = {int(number): checked_by for number, checked_by in re.findall(r"(?m)^\| (\d+) \|.*\| ([^|]+) \|$", Path(__file__).with_name("promises.md").read_text())}
+# Each promise of the list, each further one that has a rule, and what checks it.
+LISTED = {int(number): checked_by for name in ("promises.md", "further-promises.md")
+          for number, checked_by in re.findall(r"(?m)^\| (\d+) (?:\|.*)?\| ([^|]+) \|$", Path(__file__).with_name(name).read_text())}
 TESTED = {
     19: "conditions meet only visible rows, and views refuse writes", 45: "no trigger of a user's is fired", 55: "a command reaches only its own Tidemark",
     61: "no user gains Tidemark's rights", 62: "a reader reads only what it was granted", 63: "no user forges rows or a schema change",

@@ -1,10 +1,13 @@
 """Lines of a timetable in which a user makes one unusual request. A part of the Conductor."""
 import contextlib
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
-from common import Connection, SqlError, parse_lsn
-from layout import PASSWORD
+import exports
+from common import Connection, Recorder, SqlError, parse_lsn
+from layout import PASSWORD, Layout
 
 FIRED = "the trigger of a user has fired for Tidemark"
 # `seen` raises 22012 for a row of bank.tellers that the transaction does not see.
@@ -18,8 +21,28 @@ CONDITIONS = """
     create operator pg_temp.=== (function = pg_temp.known, leftarg = bigint, rightarg = bigint);
     set local role reader"""
 
+# As docs/monitoring.md lists them.
+STATUS_FIELDS = {
+    "": "state summary consistent_lsn gate_lsn lag_ms lag_bytes waiting_for closed_is_known closed throttled copying warnings concerns capture",
+    "channels": "channel tables watermark_lsn resolved_lsn lag_ms queued_bytes node problem", "source": "lsn read_lsn retained_bytes limit_bytes problem refused",
+    "queues": "bytes cap_bytes", "decoding": "decoder reason fallbacks last_fallback audited_transactions mismatch",
+    "nodes": "name host roles up leads channels problem safe_to_stop", "copies": "name state consistent_lsn lag_ms read problem",
+    "sites": "name state summary consistent_lsn gate_lsn lag_ms waiting_for closed readable head"}
+
 
 class Users:
+    # The Conductor has these.
+    layout: Layout
+    notes: Recorder
+    in_background: Callable[..., Any]
+    serving: Callable[..., Any]
+    sites: Callable[..., Any]
+    status: Callable[..., Any]
+    tidemark: Callable[..., Any]
+    wait_until: Callable[..., Any]
+
+    last_cutoff: str | None = None
+
     def ask_for(self, promise, what, server, sql, *allowed):
         """Records the answer or the SQLSTATE. A request that can be retried is retried."""
         answers = []
@@ -39,6 +62,7 @@ class Users:
         name = f"closed at {time.time():.3f}"
         with contextlib.closing(Connection(self.layout.uri("source"), 60)) as source:
             try:
+                source.query(f"begin; select tidemark_cutoff.create('rolled back at {time.time():.3f}'); rollback")
                 before = source.query(f"select pg_current_wal_insert_lsn(), tidemark_cutoff.create('{name}')")[0][0]
             except SqlError as error:
                 if "would lack table" in error.message:  # A resync is under way.
@@ -46,6 +70,36 @@ class Users:
                 raise
             after = source.value("select pg_current_wal_insert_lsn()")
         self.notes.add("cutoff", name=name, above=parse_lsn(before), up_to=parse_lsn(after))
+        self.last_cutoff = name
+
+    def export(self, last: bool = False) -> None:
+        """Each site at the latest cut-off, or at the end as it is now."""
+        for thread in [self.in_background(exports.export, self.layout, self.notes, self.tidemark, site, None if last else self.last_cutoff, last)
+                       for site in self.sites()]:
+            thread.join()
+
+    def connect_and_wait(self) -> None:
+        """What a new session gets, and the errors of `wait_for_lsn`."""
+        def record(promise: int, what: str, uri: str, sql: str, allowed: str) -> None:
+            with contextlib.closing(Connection(uri, 10)) as reader:
+                try:
+                    answer = reader.value(sql)
+                except SqlError as error:
+                    answer = error.state
+            self.notes.add("asked", promise=promise, what=what, answer=answer, allowed=[allowed])
+        layout, server = self.layout, self.serving()
+        for servers in layout.readable.values():
+            for name in servers:
+                record(111, f"a session on {name}", layout.reader_uri(name), "show transaction_read_only", "off" if name == server and len(servers) > 1 else "on")
+            for order in [servers, servers[::-1]] * (len(servers) > 1):
+                record(182, "a list of heads", f"postgresql://reader@{','.join(map(layout.host, order))}/bank?target_session_attrs=read-write",
+                       "select host(inet_server_addr()) from tidemark.consistent_lsn()", layout.host(server))
+        record(225, "in a transaction", layout.reader_uri(server), "begin; call tidemark.wait_for_lsn('FFFF/0', '1 s'); select 'returned'", "2D000")
+        record(225, "at its timeout", layout.reader_uri(server), "call tidemark.wait_for_lsn('FFFF/0', '0.2 s')", "57014")
+        status = self.wait_until(self.status, 10)
+        missing = [f"{part}.{field}" for part, fields in STATUS_FIELDS.items() for field in fields.split()
+                   if field not in ((status[part][0] if isinstance(status[part], list) else status[part]) if part else status)]
+        self.notes.add("asked", promise=228, what="fields are missing", answer=missing, allowed=[[]])
 
     def misuse(self):
         """Writes to a table, and reads without the right."""
