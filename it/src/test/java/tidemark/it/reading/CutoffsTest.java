@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -24,6 +25,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 
 /** Readers get the source's state at a named commit, or at a pin, while replication goes on. */
 class CutoffsTest {
@@ -204,6 +206,32 @@ class CutoffsTest {
       assertThat(finish(replication.cluster().command("cutoff", "list"), 0))
           .containsOnlyOnce("has neither their rows nor an export of them: public.loans")
           .doesNotContain("except in an export");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theTablesThatACutoffLacksAreKnownThoughTheFirstCopyLags() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1); CREATE TABLE log (id int)");
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer);
+        Replication replication = Replication.between(source, site, cluster -> cluster)) {
+      replication.catchUp();
+      Copies.awaitFollowing(replication.cluster());
+      Database first = site.copies().get(0).database();
+      String storage = Copies.currentTable(first, "log");
+      try (OpenTransaction stall = OpenTransaction.on(first, "BEGIN; LOCK " + storage + " IN SHARE MODE")) {
+        source.execute(
+            "INSERT INTO log VALUES (1)",
+            "SELECT tidemark_cutoff.create('inside'); ALTER TABLE loans ALTER id TYPE int8 USING id + 1");
+        replication.awaitRows(replication.replica(), "SELECT name FROM tidemark.cutoffs", "inside");
+
+        assertThat(finish(replication.cluster().command("cutoff", "list"), 0))
+            .contains("has neither their rows nor an export of them: public.loans");
+        assertThat(finish(replication.cluster().command("cutoff", "create", "eod"), 0))
+            .contains("Created cut-off eod");
+        stall.execute("ROLLBACK");
+      }
     }
   }
 

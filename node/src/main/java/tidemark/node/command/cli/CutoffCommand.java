@@ -3,8 +3,10 @@ package tidemark.node.command.cli;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -149,14 +151,18 @@ final class CutoffCommand {
 
   private static List<ChangedTables.Closed> closedAt(
       Config config, List<CutoffListing.Entry> made) {
-    return made.stream()
-        .flatMap(
-            cutoff ->
-                ChangedTables.of(config.site(cutoff.site())).stream()
-                    .filter(each -> each.lsn().equals(cutoff.lsn())))
-        .flatMap(each -> each.closed().stream())
-        .distinct()
-        .toList();
+    Set<ChangedTables.Closed> closed = new LinkedHashSet<>();
+    for (CutoffListing.Entry cutoff : made) {
+      List<ChangedTables> known = ChangedTables.of(config.site(cutoff.site()), List.of(Lsn.parse(cutoff.lsn())));
+      if (known.isEmpty()) {
+        throw new ProblemException(
+            "cannot tell whether cut-off \"%s\" has all tables".formatted(cutoff.name()),
+            "It was created, but no copy of site %s that has reached it answers.".formatted(cutoff.site()),
+            "See \"tidemark status\". Once a copy answers, \"tidemark cutoff list\" names the tables that it lacks.");
+      }
+      closed.addAll(known.get(0).closed());
+    }
+    return List.copyOf(closed);
   }
 
   @Command(name = "drop", description = "Drop a cut-off on every site, and free its disk.")
@@ -182,10 +188,8 @@ final class CutoffCommand {
     CutoffListing listing = CutoffListing.of(config.sites());
     List<ChangedTables> changed =
         config.sites().stream()
-            .filter(
-                site ->
-                    listing.entries().stream().anyMatch(each -> each.site().equals(site.name())))
-            .flatMap(site -> ChangedTables.of(site).stream())
+            .flatMap(site -> ChangedTables.of(site, keptAt(site, listing)).stream())
+            .filter(each -> !each.tables().isEmpty() || !each.closed().isEmpty())
             .toList();
     long cap = config.apply().cutoffCapBytes();
     if (replicator.json) {
@@ -221,6 +225,13 @@ final class CutoffCommand {
       throw new ProblemException(listing.problems());
     }
     return 0;
+  }
+
+  private static List<Lsn> keptAt(Site site, CutoffListing listing) {
+    return listing.entries().stream()
+        .filter(each -> each.site().equals(site.name()) && Set.of("kept", "pinned").contains(each.state()))
+        .map(each -> Lsn.parse(each.lsn()))
+        .toList();
   }
 
   private static void printTables(String format, ChangedTables cutoff, List<String> names) {

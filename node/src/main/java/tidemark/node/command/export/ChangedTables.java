@@ -3,9 +3,11 @@ package tidemark.node.command.export;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
@@ -33,38 +35,40 @@ public record ChangedTables(String site, String lsn, List<String> tables, List<C
   private static final Logger LOG = LoggerFactory.getLogger(ChangedTables.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** For each cut-off that has any, by the first copy that answers. */
-  public static List<ChangedTables> of(Site site) {
+  /** For each of these cut-offs that some copy can tell of. One that lags cannot. */
+  public static List<ChangedTables> of(Site site, Collection<Lsn> cutoffs) {
+    Map<Lsn, ChangedTables> known = new TreeMap<>();
     for (Copy copy : site.copies()) {
+      if (known.keySet().containsAll(cutoffs)) {
+        break;
+      }
       try (Scope scope = new Scope()) {
-        return on(
-            site, Database.replica(copy.uri()).open(scope, "cutoff").withNetworkTimeout(TIMEOUT));
+        Session session = Database.replica(copy.uri()).open(scope, "cutoff").withNetworkTimeout(TIMEOUT);
+        Map<Lsn, Set<Integer>> changed = new CutoffTable(session).changedSinceEach();
+        for (Lsn lsn : cutoffs) {
+          if (changed.containsKey(lsn) && !known.containsKey(lsn)) {
+            SchemaAtLsn.catalogOn(session, lsn)
+                .ifPresent(then -> known.put(lsn, in(site, lsn, then, changed.get(lsn))));
+          }
+        }
       } catch (SQLException e) {
         LOG.debug("cannot read the cut-offs of {}", copy.name(), e);
       }
     }
-    return List.of();
+    return List.copyOf(known.values());
   }
 
-  private static List<ChangedTables> on(Site site, Session copy) throws SQLException {
-    List<ChangedTables> all = new ArrayList<>();
-    for (Map.Entry<Lsn, Set<Integer>> each : new CutoffTable(copy).changedSinceEach().entrySet()) {
-      Catalog then =
-          SchemaAtLsn.on(copy, each.getKey()).map(SchemaAtLsn::catalog).orElse(Catalog.EMPTY);
-      List<String> changed = new ArrayList<>();
-      List<Closed> closed = new ArrayList<>();
-      for (Table table : then.tables()) {
-        ClosureReason closure = then.closed().get(table.id());
-        if (closure != null) {
-          closed.add(new Closed(table.qualifiedName(), closure.cause().needsOperator()));
-        } else if (each.getValue().contains(table.id())) {
-          changed.add(table.qualifiedName());
-        }
-      }
-      if (!changed.isEmpty() || !closed.isEmpty()) {
-        all.add(new ChangedTables(site.name(), each.getKey().toString(), changed, closed));
+  private static ChangedTables in(Site site, Lsn lsn, Catalog then, Set<Integer> changedSince) {
+    List<String> changed = new ArrayList<>();
+    List<Closed> closed = new ArrayList<>();
+    for (Table table : then.tables()) {
+      ClosureReason closure = then.closed().get(table.id());
+      if (closure != null) {
+        closed.add(new Closed(table.qualifiedName(), closure.cause().needsOperator()));
+      } else if (changedSince.contains(table.id())) {
+        changed.add(table.qualifiedName());
       }
     }
-    return all;
+    return new ChangedTables(site.name(), lsn.toString(), changed, closed);
   }
 }

@@ -20,12 +20,21 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl) {
   /** Empty if the copy does not have the LSN's. */
   public static Optional<SchemaAtLsn> on(Session copy, Lsn lsn) throws SQLException {
-    Optional<SchemaAtLsn> stored =
-        copy.first(
-            "SELECT schema FROM tidemark_data.cutoff WHERE lsn = ? AND schema IS NOT NULL LIMIT 1",
-            row -> Json.read(row.getString(1), SchemaAtLsn.class),
-            lsn.bits());
+    Optional<SchemaAtLsn> stored = stored(copy, lsn);
     return stored.isPresent() ? stored : derive(copy, lsn);
+  }
+
+  /** It needs no definitions. The collector stores a catalog before it removes that. */
+  public static Optional<Catalog> catalogOn(Session copy, Lsn lsn) throws SQLException {
+    Optional<Catalog> derived = deriveCatalog(copy, lsn);
+    return derived.isPresent() ? derived : stored(copy, lsn).map(SchemaAtLsn::catalog);
+  }
+
+  private static Optional<SchemaAtLsn> stored(Session copy, Lsn lsn) throws SQLException {
+    return copy.first(
+        "SELECT schema FROM tidemark_data.cutoff WHERE lsn = ? AND schema IS NOT NULL LIMIT 1",
+        row -> Json.read(row.getString(1), SchemaAtLsn.class),
+        lsn.bits());
   }
 
   /** For the collector, before it passes the cut-offs up to this LSN. */
@@ -49,16 +58,21 @@ public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl
   }
 
   private static Optional<SchemaAtLsn> derive(Session copy, Lsn lsn) throws SQLException {
+    Optional<Catalog> catalog = deriveCatalog(copy, lsn);
+    if (catalog.isEmpty()) {
+      return Optional.empty();
+    }
+    return new StoredDefinitions(copy)
+        .at(lsn, catalog.get().source().definers())
+        .map((KnownDefinitions known) -> new SchemaAtLsn(catalog.get(), known.body(), known.hasAllDdl()));
+  }
+
+  private static Optional<Catalog> deriveCatalog(Session copy, Lsn lsn) throws SQLException {
     if (!copy.queryBoolean(
         "SELECT lsn >= ? FROM tidemark.consistent ORDER BY writer DESC LIMIT 1", lsn.bits())) {
       return Optional.empty();
     }
     CatalogVersions.Entry entry = new CatalogVersions(copy).at(lsn);
-    return new StoredDefinitions(copy)
-        .at(lsn, entry.source().source().definers())
-        .filter(known -> lsn.covers(entry.since()))
-        .map(
-            (KnownDefinitions known) ->
-                new SchemaAtLsn(entry.source(), known.body(), known.hasAllDdl()));
+    return lsn.covers(entry.since()) ? Optional.of(entry.source()) : Optional.empty();
   }
 }
