@@ -12,6 +12,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A closed server answers by its old views and functions, if they read no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
+| Wrong answer | [A plan keeps an `IMMUTABLE` function's rows across a change of state that is not confirmed](a-plan-outlasts-an-unconfirmed-change-of-state.md) |
 | Wrong answer | [A promoted table ignores `tidemark.as_of`](a-promoted-table-ignores-as-of.md) |
 | Wrong answer | [A reader's own search goes by the replica's built-in dictionary](a-readers-own-search-goes-by-the-replicas-dictionaries.md) |
 | Wrong answer | [A revert within half a second can splice two histories into a logical stream](a-revert-can-splice-the-replication-stream.md) |
@@ -182,6 +183,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [Two changes of columns took a table out of a cut-off's export](two-changes-of-columns-kept-a-table-out-of-an-export.md) |
 | Lost data | [With `[existing]` servers, a lost frame could not be read from the source again](existing-bookies-could-lose-frames-whose-wal-was-gone.md) |
 | Lost data | [With a spare copy, a waiting site was promoted without its closed table after `resync --all`](spare-that-a-resync-left-behind-hid-the-whole-state.md) |
+| Lost data | [`cutoff create` missed a resync if the first copy lagged](cutoff-create-asked-a-copy-that-lagged.md) |
 | Lost data | [`cutoff create` moved an existing cut-off](cutoff-create-moved-a-name.md) |
 | Lost data | [`cutoff create` named a commit at which a table was being resynced](cutoff-create-named-a-commit-inside-a-resync.md) |
 | Lost data | [`destroy` erased another replicator's queues](destroy-erased-another-replicators-queues.md) |
@@ -206,6 +208,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A comparison brought a dropped type back](a-comparison-brought-a-dropped-type-back.md) |
 | Wrong answer | [A compressed TimescaleDB table answered with a third of its rows, and `verify` passed](a-compressed-hypertable-showed-some-of-its-rows.md) |
 | Wrong answer | [A concatenation that was prepared on a `bytea` stand-in appended its parameter in hex](concatenation-prepared-on-a-stand-in-is-wrong.md) |
+| Wrong answer | [A confirmed present kept a plan of a cut-off](the-present-kept-a-plan-of-a-cutoff.md) |
 | Wrong answer | [A copy that was amid a lost commit could hand over its row](a-copy-amid-a-lost-commit-handed-over-its-row.md) |
 | Wrong answer | [A copy was built from one that may hold a lost history](a-copy-was-built-from-a-kept-one.md) |
 | Wrong answer | [A database that got its name back answered with an old state](database-that-got-its-name-back-answered-with-an-old-state.md) |

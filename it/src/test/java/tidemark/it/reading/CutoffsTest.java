@@ -213,14 +213,16 @@ class CutoffsTest {
   @Test
   void theTablesThatACutoffLacksAreKnownThoughTheFirstCopyLags() throws SQLException {
     Database source = Servers.newDatabase();
-    source.execute("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1); CREATE TABLE log (id int)");
+    source.execute(
+        "CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1); CREATE TABLE log (id int)");
     try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer);
         Replication replication = Replication.between(source, site, cluster -> cluster)) {
       replication.catchUp();
       Copies.awaitFollowing(replication.cluster());
       Database first = site.copies().get(0).database();
       String storage = Copies.currentTable(first, "log");
-      try (OpenTransaction stall = OpenTransaction.on(first, "BEGIN; LOCK " + storage + " IN SHARE MODE")) {
+      try (OpenTransaction stall =
+          OpenTransaction.on(first, "BEGIN; LOCK " + storage + " IN SHARE MODE")) {
         source.execute(
             "INSERT INTO log VALUES (1)",
             "SELECT tidemark_cutoff.create('inside'); ALTER TABLE loans ALTER id TYPE int8 USING id + 1");

@@ -400,6 +400,19 @@ class TodaysDefinitionsTest {
         SELECT concat_ws(' ', pg_temp.report('eod', false), pg_temp.report('', true), pg_temp.report('eod', true))
         """;
     expectAtCutoff(bank, "1 0 50", visits);
+
+    String rates =
+        """
+        COMMIT; BEGIN READ WRITE;
+        CREATE FUNCTION pg_temp.rate() RETURNS int IMMUTABLE RETURN (SELECT euros FROM accounts);
+        CREATE FUNCTION pg_temp.report() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN pg_temp.rate(); END'; COMMIT;
+        """;
+    String afterAnotherClient =
+        """
+        BEGIN; SET LOCAL tidemark.as_of = eod; SELECT tidemark.consistent_lsn(); SELECT pg_temp.report(); ROLLBACK;
+        SELECT tidemark.consistent_lsn(); SELECT pg_temp.report()
+        """;
+    expect(bank, "alice", "0", rates + afterAnotherClient);
   }
 
   /** One is for being new, and one for the cursor. */

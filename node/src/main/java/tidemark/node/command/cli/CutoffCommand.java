@@ -153,11 +153,13 @@ final class CutoffCommand {
       Config config, List<CutoffListing.Entry> made) {
     Set<ChangedTables.Closed> closed = new LinkedHashSet<>();
     for (CutoffListing.Entry cutoff : made) {
-      List<ChangedTables> known = ChangedTables.of(config.site(cutoff.site()), List.of(Lsn.parse(cutoff.lsn())));
+      List<ChangedTables> known =
+          ChangedTables.of(config.site(cutoff.site()), List.of(Lsn.parse(cutoff.lsn())));
       if (known.isEmpty()) {
         throw new ProblemException(
             "cannot tell whether cut-off \"%s\" has all tables".formatted(cutoff.name()),
-            "It was created, but no copy of site %s that has reached it answers.".formatted(cutoff.site()),
+            "It was created, but no copy of site %s that has reached it answers."
+                .formatted(cutoff.site()),
             "See \"tidemark status\". Once a copy answers, \"tidemark cutoff list\" names the tables that it lacks.");
       }
       closed.addAll(known.get(0).closed());
@@ -229,7 +231,9 @@ final class CutoffCommand {
 
   private static List<Lsn> keptAt(Site site, CutoffListing listing) {
     return listing.entries().stream()
-        .filter(each -> each.site().equals(site.name()) && Set.of("kept", "pinned").contains(each.state()))
+        .filter(
+            each ->
+                each.site().equals(site.name()) && Set.of("kept", "pinned").contains(each.state()))
         .map(each -> Lsn.parse(each.lsn()))
         .toList();
   }

@@ -43,7 +43,8 @@ public record ChangedTables(String site, String lsn, List<String> tables, List<C
         break;
       }
       try (Scope scope = new Scope()) {
-        Session session = Database.replica(copy.uri()).open(scope, "cutoff").withNetworkTimeout(TIMEOUT);
+        Session session =
+            Database.replica(copy.uri()).open(scope, "cutoff").withNetworkTimeout(TIMEOUT);
         Map<Lsn, Set<Integer>> changed = new CutoffTable(session).changedSinceEach();
         for (Lsn lsn : cutoffs) {
           if (changed.containsKey(lsn) && !known.containsKey(lsn)) {

@@ -64,7 +64,9 @@ public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl
     }
     return new StoredDefinitions(copy)
         .at(lsn, catalog.get().source().definers())
-        .map((KnownDefinitions known) -> new SchemaAtLsn(catalog.get(), known.body(), known.hasAllDdl()));
+        .map(
+            (KnownDefinitions known) ->
+                new SchemaAtLsn(catalog.get(), known.body(), known.hasAllDdl()));
   }
 
   private static Optional<Catalog> deriveCatalog(Session copy, Lsn lsn) throws SQLException {

@@ -13,12 +13,30 @@ BEGIN
     AND NOT tidemark.only_chooses_state(statement);
 END $$;
 
--- A plan may keep the result of a function that has been replaced since the cut-off.
+-- Not truly IMMUTABLE: the planner calls it.
+CREATE FUNCTION tidemark.state_planning() RETURNS text LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN coalesce(current_setting('tidemark.as_of', true), '');
+END $$;
+
+-- The state for which the session's plans were last discarded. It is kept in a plan, since a rollback undoes a setting.
+CREATE FUNCTION tidemark.planned_state() RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN tidemark.state_planning();
+END $$;
+
+-- A plan may keep the result of a function that reads a table, or has been replaced since the cut-off.
+CREATE FUNCTION tidemark.plan_anew() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  DISCARD PLANS;
+  PERFORM tidemark.planned_state();
+END $$;
+
 CREATE FUNCTION tidemark.note_confirmation(lsn int8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE format(
     'SET tidemark.confirmed = %L; SET tidemark.confirmed_at = %L', tidemark.confirmation(lsn), date_part('epoch', statement_timestamp()));
-  DISCARD PLANS;
+  PERFORM tidemark.plan_anew();
 END $$;
 
 -- For tidemark.consistent_lsn(). Returns its argument. Plans may have been made at the present since the last call, unless
@@ -28,11 +46,15 @@ DECLARE
   callers text;
 BEGIN
   IF coalesce(current_setting('tidemark.as_of', true), '') = '' THEN
+    IF current_setting('tidemark.confirmed', true) IS NOT NULL AND tidemark.planned_state() <> '' THEN
+      PERFORM tidemark.plan_anew();
+    END IF;
     RETURN lsn;
   END IF;
   GET DIAGNOSTICS callers = PG_CONTEXT;
   IF current_setting('tidemark.confirmed', true) IS DISTINCT FROM tidemark.confirmation(lsn)
     OR current_setting('tidemark.confirmed_at', true) IS DISTINCT FROM date_part('epoch', statement_timestamp())::text
+    OR tidemark.planned_state() <> current_setting('tidemark.as_of')
     OR callers COLLATE "C" !~ 'tidemark\.consistent_lsn\(\)[^\n]*$'
     OR current_query() COLLATE "C" ~* '\mreset\s|as_of.*as_of|consistent_lsn.*consistent_lsn' THEN
     PERFORM tidemark.require_no_earlier_cursor(), tidemark.require_no_unguarded_change(lsn);
@@ -72,4 +94,4 @@ BEGIN
 END $$;
 
 GRANT EXECUTE ON FUNCTION tidemark.confirmation, tidemark.require_no_earlier_cursor, tidemark.note_confirmation,
-  tidemark.confirm, tidemark.require_chosen_state TO PUBLIC;
+  tidemark.state_planning, tidemark.planned_state, tidemark.plan_anew, tidemark.confirm, tidemark.require_chosen_state TO PUBLIC;
