@@ -7,7 +7,7 @@ from cluster import *
 def slot_of_a_lost_node_and_replica_stays(rig):
     """The node's data directory and the replica's database are both new."""
     rig.follow()
-    (old,), = rig.source.sql("SELECT slot_name FROM pg_replication_slots")
+    (old,), = rig.source.sql("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary")
     rig.kill()
     shutil.rmtree(rig.folder / "one")
     rig.replica.stop()
