@@ -3,6 +3,9 @@ package tidemark.it.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Replication;
@@ -20,7 +23,7 @@ class DroppedSlotTest {
 
   @SideBySide
   @Test
-  void aJobThatDropsInactiveSlotsDoesNotStopReplication() {
+  void aJobThatDropsInactiveSlotsDoesNotStopReplication() throws SQLException {
     Database source = Servers.newDatabase(Postgres.Version.V18);
     source.execute(Sources.TABLE);
     try (Replication replication = PhysicalDecodingTest.start(source)) {
@@ -44,9 +47,19 @@ class DroppedSlotTest {
                   .isEqualTo("(2,t)"));
 
       replication.run().kill();
-      source.execute("INSERT INTO t VALUES (0)");
-      replication.run().restart();
-      replication.assertSame();
+      Replication.awaitUnreadSlot(source);
+      String asOfAFrozenCapture =
+          "SELECT pg_copy_logical_replication_slot(slot_name, (slot_name || '_second_spare_0')::name, true)";
+      try (Connection frozen = source.connect();
+          Statement statement = frozen.createStatement()) {
+        statement.execute(asOfAFrozenCapture + SLOTS);
+        source.execute("INSERT INTO t VALUES (0)");
+        assertThat(runJob(source)).hasSize(1);
+        replication.run().restart();
+        replication.assertSame();
+        assertThat(source.rows("SELECT slot_name" + SLOTS))
+            .noneMatch(it -> it.endsWith("_spare_0"));
+      }
     }
   }
 
