@@ -139,6 +139,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A server that was rebuilt from its peer refused every table at a cut-off](a-rebuilt-server-refused-its-peers-cutoffs.md) |
 | Lost data | [A source before 15.13, 16.9 or 17.5 left out a newly published table's changes](unpatched-source-loses-a-tables-changes.md) |
 | Lost data | [A source that capture had refused still changed the replica's definitions, sequences, roles and settings](a-refused-source-still-changed-the-replica.md) |
+| Lost data | [A step that was tried again left its table's indexes unused](a-retried-step-left-an-index-unused.md) |
 | Lost data | [A streamed transaction lost rows after DDL that was rolled back](a-streamed-transaction-lost-rows-after-rolled-back-ddl.md) |
 | Lost data | [A streamed transaction that was not doubted could lose rows](an-undoubted-streamed-transaction-can-lose-rows.md) |
 | Lost data | [A superuser could commit DDL on the old source after a planned promotion](superuser-could-run-ddl-on-the-old-source.md) |
@@ -289,6 +290,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A restored database answered with an old state](restored-database-answered-with-an-old-state.md) |
 | Wrong answer | [A restored export computed its materialized views in UTC](an-export-was-restored-in-utc.md) |
 | Wrong answer | [A restored export showed its owner no rows of a table with forced row security](an-export-hid-all-rows-from-its-owner.md) |
+| Wrong answer | [A restored former source stayed open if the data directory was old or lost too](a-former-source-stayed-open-without-its-data-directory.md) |
 | Wrong answer | [A restored machine forgot that its site had ceased to wait for closed tables](restored-machine-forgets-that-its-site-had-ceased-to-wait.md) |
 | Wrong answer | [A restored source committed below the consistent LSN, and readers saw half of that](restored-source-committed-below-the-consistent-lsn.md) |
 | Wrong answer | [A restored source whose clock was early could commit below the consistent LSN](restored-source-with-an-early-clock-commits-below-the-consistent-lsn.md) |
@@ -434,6 +436,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [`pg_dump` of a head, or with a wide pattern, exited with 0 and had no rows](dump-of-a-head-had-no-rows.md) |
 | Wrong answer | [`pg_dump` of a replica's table exited with 0, and had no rows](dump-of-a-table-had-no-rows.md) |
 | Wrong answer | [`promote --replica COPY` left the head answering, and could make two primaries](a-copy-was-promoted-beside-its-head.md) |
+| Wrong answer | [`promote` reported success on a site that was restored to its time as the primary](promote-took-a-restored-former-primary-for-promoted.md) |
 | Wrong answer | [`resync --all` moved the consistent LSN backward if the replica was restored with the source](resync-went-below-what-restored-copies-had-shown.md) |
 | Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
 | Wrong answer | [`verify` did not see what an `xml` value had lost, and a sync lost it needlessly](verify-did-not-see-what-xml-had-lost.md) |
@@ -792,6 +795,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [The first enum stopped a head whose database an ordinary role owned](the-first-enum-stopped-a-head-of-an-ordinary-owner.md) |
 | Stop | [The first enum stopped a site whose database an ordinary role owned](the-first-enum-stopped-a-database-of-an-ordinary-owner.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
+| Stop | [The key of a displaced table stopped a switchover after a clean dry run](a-displaced-tables-key-stopped-a-switchover.md) |
 | Stop | [The missing library of an unused extension stopped capture](a-missing-library-of-an-unused-extension-stopped-capture.md) |
 | Stop | [The queues' client deadlocked while a bookie started](queue-client-deadlocked-while-a-bookie-started.md) |
 | Stop | [The remembered direction took the primary for a new site](remembered-direction-took-the-primary-for-a-new-site.md) |

@@ -129,11 +129,15 @@ class InterruptedSwitchoverTest {
       drill
           .first()
           .execute(
-              "CREATE FUNCTION fair(int) RETURNS bool RETURN $1 < 9; ALTER TABLE fees ADD CONSTRAINT fair CHECK (fair(n))");
+              "CREATE FUNCTION fair(int) RETURNS bool RETURN $1 < 9; ALTER TABLE fees ADD CONSTRAINT fair CHECK (fair(n))",
+              "ALTER TABLE fees ADD CONSTRAINT owed FOREIGN KEY (n) REFERENCES beats");
       awaitFollowing(site, drill.first());
       String storage =
           site.value("SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_fees_\\d+$'");
-      site.execute("ALTER TABLE " + storage + " ADD CONSTRAINT fair CHECK (true)");
+      site.execute(
+          "ALTER TABLE "
+              + storage
+              + " ADD CONSTRAINT fair CHECK (true), ADD CONSTRAINT owed CHECK (true)");
       site.execute(
           site.value(
               "SELECT format('ALTER TABLE %s ADD CONSTRAINT few CHECK (id < 99)', oid::regclass)"
@@ -142,10 +146,13 @@ class InterruptedSwitchoverTest {
       String said = finish(drill.beginSwitchover("--no-verify"), 1);
       assertThat(said).contains("without:the exact definition of public.fees", "constraint fair");
       assertThat(said).contains("only the new primary has constraint few");
+      assertThat(said).contains("without:the exact definition of constraint owed on public.fees");
       assertThat(drill.first().rows("SELECT FROM pg_constraint WHERE conname = 'fair'")).hasSize(1);
       site.execute("ALTER TABLE beats DROP CONSTRAINT few");
 
-      site.execute("ALTER TABLE fees DROP CONSTRAINT fair, ADD CONSTRAINT fair CHECK (fair(n))");
+      site.execute(
+          "ALTER TABLE fees DROP CONSTRAINT fair, ADD CONSTRAINT fair CHECK (fair(n))",
+          "ALTER TABLE fees DROP CONSTRAINT owed, ADD CONSTRAINT owed FOREIGN KEY (n) REFERENCES beats");
       drill.switchOver("--no-verify");
       awaitFollowing(drill.first(), site);
     }

@@ -26,6 +26,25 @@ class NamesakesTest {
 
   @SideBySide
   @Test
+  void theKeyOfADisplacedTableIsRefusedBeforeTheFence() {
+    String table = "CREATE TABLE limits (id int PRIMARY KEY)";
+    onOneServer(
+        MALLORY,
+        replication -> {
+          Database replica = replication.replica();
+          replica.execute("GRANT CREATE ON SCHEMA public TO mallory; SET ROLE mallory; " + table);
+          replication.assertSameAfter(table);
+
+          assertThat(finish(replication.cluster().command("promote", "--dry-run"), 1))
+              .contains("index public.limits_pkey on the replica");
+
+          replica.execute("ALTER INDEX limits_pkey RENAME TO hers");
+          assertThat(promote(replication.cluster()).leftOut()).isEmpty();
+        });
+  }
+
+  @SideBySide
+  @Test
   void aStrangersNamesakeIsRefusedBeforeTheFenceAndNeverUsedBehindIt() {
     String schema =
         """

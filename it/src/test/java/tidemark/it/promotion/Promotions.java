@@ -130,7 +130,11 @@ final class Promotions {
 
   /** Replicates the schema within a server of its own, so that both databases have its roles. */
   static void onOneServer(String schema, Consumer<Replication> test) {
-    try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
+    onOneServer(Postgres.Version.DEFAULT, schema, test);
+  }
+
+  static void onOneServer(Postgres.Version version, String schema, Consumer<Replication> test) {
+    try (Postgres server = Servers.small(version)) {
       Database source = server.createDatabase("source");
       source.execute(schema);
       try (Replication replication =

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,8 +49,9 @@ class RestoredAfterSwitchoverTest {
 
   @SideBySide
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, false"})
-  void soIsAnyFormerSourceAlsoIfTidemarkStartsLater(boolean wasSwitchedTo, boolean isRunning) {
+  @CsvSource({"true, true, true", "true, false, true", "false, false, true", "false, false, false"})
+  void soIsAnyFormerSourceAlsoIfTidemarkStartsLater(
+      boolean wasSwitchedTo, boolean isRunning, boolean keepsDataDirectory) throws IOException {
     try (Drill drill = new Drill(VERSION, VERSION)) {
       drill.follow("");
       Database former = wasSwitchedTo ? drill.second() : drill.first();
@@ -65,6 +69,12 @@ class RestoredAfterSwitchoverTest {
       }
       restore(server, disk);
       if (!isRunning) {
+        assertThat(finish(drill.cluster().command("promote", "--yes"), 1))
+            .contains("to a time when it was the source");
+        if (!keepsDataDirectory) {
+          MoreFiles.deleteDirectoryContents(
+              drill.cluster().dataFolder(run.name()), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
         run.restart();
       }
 

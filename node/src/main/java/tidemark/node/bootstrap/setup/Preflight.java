@@ -23,7 +23,9 @@ import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.source.Source;
 
-/** Checks both databases, changes nothing, and reports every problem at once. */
+/**
+ * Checks both databases, and reports every problem at once. It changes nothing but a former source.
+ */
 public final class Preflight {
   /**
    * Problems that do not prevent a start.
@@ -64,7 +66,7 @@ public final class Preflight {
   public static Warnings check(Config config, boolean toleratesOutages) {
     Preflight preflight = of(config);
     if (!preflight.problems.isEmpty() || (!toleratesOutages && !preflight.outages.isEmpty())) {
-      throw preflight.refusal();
+      throw toleratesOutages ? preflight.refusalOfStart() : preflight.refusal();
     }
     return new Warnings(preflight.outages, preflight.unfitTables);
   }
@@ -108,7 +110,7 @@ public final class Preflight {
             scope -> {
               Preflight preflight = of(config);
               if (!preflight.problems.isEmpty() || preflight.slotLost) {
-                throw preflight.refusal();
+                throw preflight.refusalOfStart();
               } else if (!preflight.outages.isEmpty()) {
                 throw new ProblemException(preflight.outages);
               }
@@ -128,6 +130,12 @@ public final class Preflight {
       preflight.problems.addAll(new DifferenceCheck(config).refusals(preflight.isSourceRight));
     }
     return preflight;
+  }
+
+  /** No gate will then close a former source, which takes writes meanwhile. */
+  private ConfigException refusalOfStart() {
+    UndoneSwitchover.closeFormerSources(config);
+    return refusal();
   }
 
   private ConfigException refusal() {

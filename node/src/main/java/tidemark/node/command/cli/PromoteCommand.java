@@ -16,6 +16,7 @@ import tidemark.node.Json;
 import tidemark.node.base.config.Accepted;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.bootstrap.setup.UndoneSwitchover;
 import tidemark.node.command.promote.Differences;
 import tidemark.node.command.promote.DryRun;
 import tidemark.node.command.promote.LoneCopyCheck;
@@ -125,6 +126,7 @@ final class PromoteCommand implements Callable<Integer>, PromotionHooks {
     if (replica.isPresent() && !othersStopped) {
       LoneCopyCheck.refuse(servers.get(0));
     }
+    config.ifPresent(known -> UndoneSwitchover.refusePromotionOf(known, servers));
     Optional<String> id = config.flatMap(this::checkBelongsTogether);
     PromotionChoice choice = new PromotionChoice(atLastWhole, Set.copyOf(withoutTables));
     PromotionRequest request =

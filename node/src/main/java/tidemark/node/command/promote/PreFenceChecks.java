@@ -59,7 +59,9 @@ record PreFenceChecks(ReachableServers.Best best) {
     problems.addAll(new SequenceReader(source.impatientSession()).unreadable());
     Set<Problem> taken = takenNames(tables);
     problems.addAll(taken);
-    problems.addAll(new ConversionCheck(best.primary().session(), tables).contestedNames());
+    ConversionCheck names = new ConversionCheck(best.primary().session(), tables);
+    problems.addAll(names.contestedNames());
+    problems.addAll(names.takenNamesOfIndexes());
     // Trying the partitions would use those names.
     for (SiteServer shard : taken.isEmpty() ? best.shards() : List.<SiteServer>of()) {
       Session session = shard.session();

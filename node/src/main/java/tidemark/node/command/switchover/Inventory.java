@@ -2,6 +2,7 @@ package tidemark.node.command.switchover;
 
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +21,10 @@ import tidemark.node.command.promote.PromotionReport.LeftOut;
  * A second opinion on a promotion, before the old source gives up its definitions. A promotion
  * knows only what it has tried and failed to make.
  */
-record Inventory(Set<Fact> facts) {
+record Inventory(Set<Fact> facts, Set<Key> keys) {
+  /** A row of {@code keys.sql}. These are apart, since some are made after writes open. */
+  record Key(String table, String name, String properties) {}
+
   /** A row of {@code inventory.sql}. */
   record Fact(String object, String part, String properties) {
     String describe() {
@@ -48,7 +52,33 @@ record Inventory(Set<Fact> facts) {
             session.list(
                 Sql.template(
                     Inventory.class, "inventory.sql", Map.of("ours", Workspace.OWN_SCHEMAS)),
-                row -> new Fact(row.getString(1), row.getString(2), row.getString(3)))));
+                row -> new Fact(row.getString(1), row.getString(2), row.getString(3)))),
+        keysOf(session));
+  }
+
+  private static Set<Key> keysOf(Session session) throws SQLException {
+    return Set.copyOf(
+        session.list(
+            Sql.template(Inventory.class, "keys.sql", Map.of("ours", Workspace.OWN_SCHEMAS)),
+            row -> new Key(row.getString(1), row.getString(2), row.getString(3))));
+  }
+
+  Key[] keysNotIn(Inventory promoted) {
+    return Sets.difference(keys, promoted.keys).toArray(Key[]::new);
+  }
+
+  /** Those that are still missing. A missing table is a difference of its own. */
+  static List<LeftOut> missing(Key[] awaited, Session promoted) throws SQLException {
+    Set<Key> present = keysOf(promoted);
+    List<LeftOut> missing = new ArrayList<>();
+    for (Key key : awaited) {
+      if (!present.contains(key)
+          && promoted.queryBoolean("SELECT to_regclass(?) IS NOT NULL", key.table())) {
+        missing.add(
+            new LeftOut(SUBJECT + key.name(), "only the old source has " + key.properties()));
+      }
+    }
+    return missing;
   }
 
   /**

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -221,9 +222,9 @@ final class NewPrimary {
     Seal.Sealed sealed = noted("sealed", Seal.Sealed.class);
     Catalog before = noted("drained", Drained.class).catalog();
     sealed.complete(session);
-    note(
-        "differences",
-        ofSource.differencesOf(Inventory.of(session)).toArray(PromotionReport.LeftOut[]::new));
+    Inventory here = Inventory.of(session);
+    note("differences", ofSource.differencesOf(here).toArray(PromotionReport.LeftOut[]::new));
+    note("awaited keys", ofSource.keysNotIn(here));
     stream().moveWalAbove(sealed.endOfWal(), Math.min(mostWalSkipped, MOST_SKIPPED_IN_THE_STOP));
     ReversedSource.Start start = stream().start(open(), reversed.selection(), reversed.replica());
     session.execute(String.join(";\n", sealed.cutoffGrants()));
@@ -246,11 +247,14 @@ final class NewPrimary {
         Stream.of(noted("differences", PromotionReport.LeftOut[].class))
             .map(PromotionReport.LeftOut::what)
             .collect(Collectors.toSet());
-    return first.isEmpty()
-        ? List.of()
-        : Inventory.at(source).differencesOf(Inventory.of(session)).stream()
-            .filter(each -> first.contains(each.what()))
-            .toList();
+    List<PromotionReport.LeftOut> differences =
+        new ArrayList<>(Inventory.missing(noted("awaited keys", Inventory.Key[].class), session));
+    if (!first.isEmpty()) {
+      Inventory.at(source).differencesOf(Inventory.of(session)).stream()
+          .filter(each -> first.contains(each.what()))
+          .forEach(differences::add);
+    }
+    return differences;
   }
 
   Reversal reversal() throws SQLException {

@@ -1,6 +1,6 @@
 -- What a database says of each of its users' objects, as (object, part, properties), in words that all releases share.
 -- It shares nothing with definitions.sql, so that it notices what that misses. An expression counts by the users'
--- functions and operators that it has bound to. Indexes and keys are not here, since some are made after writes open.
+-- functions and operators that it has bound to. Indexes and keys are in keys.sql.
 WITH relation AS MATERIALIZED (
   SELECT *, oid::regclass::text AS name FROM pg_class
   WHERE relkind IN ('r', 'p', 'v', 'm', 'S') AND relpersistence <> 't' AND NOT relnamespace = ANY ({ours})

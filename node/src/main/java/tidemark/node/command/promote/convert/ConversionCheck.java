@@ -9,6 +9,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions.Column;
+import tidemark.node.io.definitions.Definitions.Index;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
@@ -27,6 +28,25 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
   /** See {@link ContestedNames}. After a disaster such a relation is only left out. */
   public List<Problem> contestedNames() throws SQLException {
     return new ContestedNames(session, promotedTables).problems();
+  }
+
+  /** After a disaster, such an index waits until its name is free. */
+  public List<Problem> takenNamesOfIndexes() throws SQLException {
+    return session.list(
+        """
+        SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM unnest(?::text[]) name, parse_ident(name) parts
+        JOIN pg_namespace n ON nspname = parts[1]::name JOIN pg_class c ON (relnamespace, relname) = (n.oid, parts[2]::name)
+        WHERE relkind IN ('i', 'I', 'r', 'p', 'm', 'f') ORDER BY 1""",
+        row ->
+            new Problem(
+                "%s on the replica has the name of one of the source's indexes"
+                    .formatted(row.getString(1)),
+                "That index could not be made, and a table that needs it would take no writes.",
+                "Rename or drop it on the replica, and promote again."),
+        (Object)
+            promotedTables.all(Index.class).stream()
+                .map(Index::qualifiedName)
+                .toArray(String[]::new));
   }
 
   /** The partitioned tables that this copy could not have, for their key or for a row. */

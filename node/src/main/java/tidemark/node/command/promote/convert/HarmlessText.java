@@ -31,7 +31,7 @@ final class HarmlessText {
           "ADD CONSTRAINT %s (?:PRIMARY KEY|UNIQUE) %s".formatted(WORD, BUILT_IN),
           "(?:DROP|VALIDATE) CONSTRAINT " + WORD,
           "ATTACH PARTITION %s %s".formatted(NAME, BUILT_IN),
-          "(?:REPLICA IDENTITY |SET \\(|ENABLE |DISABLE |FORCE )" + BUILT_IN);
+          "(?:REPLICA IDENTITY |(?:RE)?SET \\(|ENABLE |DISABLE |FORCE )" + BUILT_IN);
 
   private static final String ONE_CHANGE =
       String.join(

@@ -249,13 +249,25 @@ final class IndexSteps {
           phase,
           TableSteps.call("require_index", index.qualifiedName(), index.table(), why));
     } else if (index.exclusion() || (partitioned && !index.constraint().isEmpty())) {
-      create(index, phase, addConstraint(index, index.constraint())).uses(index.method());
+      create(index, phase, touch(index) + addConstraint(index, index.constraint()))
+          .uses(index.method());
       attach(index, phase);
     } else {
-      create(index, phase, rights.alter(index.owner(), text.run(index.owner(), index.create())))
-          .uses(index.method());
+      String sql = rights.alter(index.owner(), text.run(index.owner(), index.create()));
+      create(index, phase, touch(index) + sql).uses(index.method());
       complete(index, phase);
     }
+  }
+
+  /**
+   * Gives the table's row in {@code pg_class} a new version, by resetting an option that no table
+   * has. PostgreSQL sets {@code relhasindex} in place, and older minor releases do not tell other
+   * sessions if that step is rolled back and tried again. The next to alter the table would write
+   * the old value back, and no index of it would be used or kept up.
+   */
+  private String touch(Index index) {
+    return rights.alter(index.owner(), "ALTER TABLE %s RESET (none)".formatted(index.table()))
+        + ";\n";
   }
 
   /** A step of its own, since it needs a lock that the build did not, and may have to try again. */
