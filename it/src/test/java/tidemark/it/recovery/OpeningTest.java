@@ -141,7 +141,9 @@ class OpeningTest {
         """
         CREATE SCHEMA books; CREATE TABLE books.ledger AS SELECT 1 AS n; CREATE TABLE books.secret AS SELECT 1 AS n;
         GRANT USAGE ON SCHEMA books TO pg_checkpoint; GRANT SELECT ON books.ledger TO pg_checkpoint;
-        CREATE TABLE books.retyped (n int); CREATE SCHEMA doomed; CREATE TABLE doomed.t (n int)
+        CREATE TABLE books.retyped (n int); CREATE SCHEMA doomed; CREATE TABLE doomed.t (n int);
+        CREATE SCHEMA kinds; CREATE TYPE kinds.mood AS ENUM ('up'); GRANT USAGE ON SCHEMA kinds TO pg_checkpoint;
+        CREATE TABLE books.moods (m kinds.mood); GRANT SELECT ON books.moods TO pg_checkpoint
         """,
         remade);
     try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
@@ -179,10 +181,18 @@ class OpeningTest {
       }
       replication.awaitRows(
           replica, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'", "t");
-      assertThat(Stream.of("ledger", "remade", "secret").map(reading))
-          .containsExactly("40001", "40001", "42501");
+      assertThat(Stream.of("ledger", "remade", "moods", "secret").map(reading))
+          .containsExactly("40001", "40001", "40001", "42501");
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT 'up'::kinds.mood")).isEmpty();
 
-      InitialSyncBlocker.allow(replica, -100, 100);
+      try (OpenTransaction stall =
+          OpenTransaction.on(
+              replica, "BEGIN READ WRITE; LOCK tidemark_data.redefinition IN SHARE MODE")) {
+        InitialSyncBlocker.allow(replica, -100, 100);
+        replication.awaitRows(replica, "SELECT count(*) FROM tidemark.unfollowed", "1");
+        assertThat(reading.apply("remade")).as("before the drop is applied").isEqualTo("40001");
+        stall.execute("ROLLBACK");
+      }
       replication.catchUp();
       eventually(() -> assertThat(reading.apply("remade")).isEmpty());
       assertThat(Stream.of("ledger", "retyped", "secret").map(reading))
@@ -225,9 +235,12 @@ class OpeningTest {
       replication
           .source()
           .execute(
-              "CREATE SCHEMA ahead; CREATE TABLE ahead.t (n int); GRANT USAGE ON SCHEMA ahead TO auditors; GRANT SELECT ON ahead.t TO auditors");
+              "CREATE SCHEMA kinds; CREATE TYPE kinds.mood AS ENUM ('up'); CREATE SCHEMA ahead; CREATE TABLE ahead.t (m kinds.mood);"
+                  + " GRANT USAGE ON SCHEMA ahead, kinds TO auditors; GRANT SELECT ON ahead.t TO auditors");
       replication.awaitRows(second.database(), "SELECT count(to_regclass('ahead.t'))", "1");
-      assertThat(refusal(second.database(), AS_ANALYST + "TABLE ahead.t")).isEqualTo("40001");
+      assertThat(
+              refusal(second.database(), AS_ANALYST + "SELECT m = 'up'::kinds.mood FROM ahead.t"))
+          .isEqualTo("40001");
       replication.catchUp();
 
       first.postgres().stop();

@@ -88,7 +88,9 @@ public final class TypeBuilder {
       return steps.forward();
     }
     return (type.own() ? FreedNames.yieldingTo(type) + noteUncatalogued(type) : "")
-        + type.statement();
+        + type.statement()
+        + ";\n"
+        + RetiredObjects.grantingEarly(type);
   }
 
   /**

@@ -72,6 +72,11 @@ public record RetiredObjects(Lsn since, long number) {
     MORE
   }
 
+  /** The statement that opens a new type's schema to the source's readers. */
+  public static String grantingEarly(UserType type) {
+    return "SELECT tidemark_data.grant_type_early(%s)".formatted(Sql.literal(type.name()));
+  }
+
   /** Moves the broken types out of the way, and creates or extends the others. */
   public void changeTypes(CatalogDiff diff, ReversibleScript steps) {
     Set<Integer> broken = diff.brokenTypes();
@@ -88,6 +93,7 @@ public record RetiredObjects(Lsn since, long number) {
         addLabels(kept.get(type.id()).labels(), type, steps);
       } else if (!type.statement().isEmpty()) {
         steps.add(type.statement(), type.own() ? revert(type) : "");
+        steps.add(grantingEarly(type), "");
         if (type.own() && !type.collation() && type.keptAsText().isEmpty()) {
           steps.add(
               "SELECT tidemark_data.keep_carried_type(%d, %s)"

@@ -262,6 +262,9 @@ public final class ReaderViews {
                     FormerViews.setAside(each.getKey(), old.schema(), old.name(), columns),
                     create));
         anew.addAll(privileges(session, old.view(), view.columns(), view));
+        anew.add(
+            "SELECT tidemark_data.grant_view_early(%d, %s)"
+                .formatted(each.getKey(), Sql.literal(view.qualified())));
         create =
             "DO "
                 + Sql.literal(

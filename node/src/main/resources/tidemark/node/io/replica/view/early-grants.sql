@@ -39,8 +39,8 @@ BEGIN
   ELSIF id IS NOT NULL THEN
     grants := tidemark_data.grants_except(
       tidemark_data.grants_for(e.wanted), tidemark_data.grants_except(tidemark_data.grants_on('TABLE', id), e.granted));
+    PERFORM tidemark_data.change_grants('TABLE', id, e.granted, grants);
     IF grants <> e.granted THEN
-      PERFORM tidemark_data.change_grants('TABLE', id, e.granted, grants);
       UPDATE tidemark_data.followed SET granted = tidemark_data.grants_except(granted, e.granted || grants) || grants
       WHERE (object, kind) = (e.object, e.kind);
       UPDATE tidemark_data.expected SET granted = grants WHERE (object, kind) = (e.object, e.kind);
@@ -49,6 +49,27 @@ BEGIN
   END IF;
 EXCEPTION WHEN internal_error OR syntax_error_or_access_rule_violation THEN
   NULL; -- A user has changed the same catalog row, or dropped the role. That must not close the table.
+END $$;
+
+-- For a table's view that has just been made, or has just been given the privileges of the one before it.
+CREATE FUNCTION tidemark_data.grant_view_early(source_oid int4, view regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM tidemark_data.grant_early(e) FROM tidemark_data.expected e WHERE (object, kind) = (source_oid, 'TABLE');
+  -- A sync expects what a later reading has, in which another table may have the name.
+  PERFORM tidemark_data.grant_early((source_oid, kind, wanted, 0, '[]')) FROM tidemark_data.expected
+  WHERE NOT FOUND AND NOT EXISTS (SELECT FROM tidemark_data.followed WHERE (object, kind) = (source_oid, 'TABLE') AND wanted IS NOT NULL)
+    AND NOT EXISTS (TABLE tidemark.consistent) AND kind = 'TABLE' AND wanted ->> 'name' = (SELECT view::text);
+  -- The server has been told of a table that it could not hold, or that was not replicated.
+  PERFORM tidemark_data.grant_early((object, kind, wanted, 0, '[]')) FROM tidemark_data.followed
+  WHERE (object, kind) = (source_oid, 'TABLE') AND is_absent;
+END $$;
+
+-- A type may have made its schema, long before any view is made there.
+CREATE FUNCTION tidemark_data.grant_type_early(name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM tidemark_data.grant_schema_early(quote_ident((parse_ident(name, false))[1])) WHERE EXISTS (TABLE tidemark_data.expected);
+EXCEPTION WHEN internal_error OR syntax_error_or_access_rule_violation THEN
+  NULL; -- As in grant_early().
 END $$;
 
 CREATE FUNCTION tidemark_data.expect(objects jsonb, at int8) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$

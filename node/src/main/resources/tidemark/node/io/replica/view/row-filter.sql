@@ -266,14 +266,7 @@ BEGIN
   ON CONFLICT (object, kind) DO UPDATE
   SET (relation, routine, since, limits, due_at, made)
     = (view, filter, excluded.since, excluded.limits, least(f.due_at, excluded.since), NULL);
-  PERFORM tidemark_data.grant_early(e) FROM tidemark_data.expected e WHERE (object, kind) = (source_oid, 'TABLE');
-  -- A sync expects what a later reading has, in which another table may have the name.
-  PERFORM tidemark_data.grant_early((source_oid, kind, wanted, 0, '[]')) FROM tidemark_data.expected
-  WHERE NOT FOUND AND NOT EXISTS (SELECT FROM tidemark_data.followed WHERE (object, kind) = (source_oid, 'TABLE') AND wanted IS NOT NULL)
-    AND NOT EXISTS (TABLE tidemark.consistent) AND kind = 'TABLE' AND wanted ->> 'name' = (SELECT view::text);
-  -- The server has been told of a table that it could not hold, or that was not replicated.
-  PERFORM tidemark_data.grant_early((object, kind, wanted, 0, '[]')) FROM tidemark_data.followed
-  WHERE (object, kind) = (source_oid, 'TABLE') AND is_absent;
+  PERFORM tidemark_data.grant_view_early(source_oid, view);
 END $$;
 
 -- Whether readers still get the table's view.
