@@ -417,7 +417,7 @@ class Judge:
     def one_fault_costs_little(self):
         main, layout = self.sites[self.layout.first_site], self.layout
         for line in self.lines:
-            others = [other for other in self.unsettled(line["end"]) if other is not line and other["fault"] != "dump"]
+            others = [other for other in self.unsettled(line["end"]) if other is not line and other["fault"] not in ("dump", "close_books")]
             start, end, said = line["start"], line["end"], f"{line['group']} {line['fault']} at {clock(line['start'])}"
             if line["fault"] not in FAULTS or line["fault"] == "lock" or not self.synced < start < end < self.promotions_begin or end - start < 8:
                 continue
