@@ -950,6 +950,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [Waits failed while the gate renewed its session on the source](waits-failed-while-the-gate-renewed-its-session.md) |
 | Stall | [Without a gate, a head's readers took all connections of a copy](readers-without-a-gate-took-a-copys-connections.md) |
 | Stall | [Without two spare slots, each large transaction with DDL restarted the resyncs](without-spare-slots-batches-restart-a-resync.md) |
+| Stall | [`verify` printed every index of the database for each table](verify-printed-every-index-for-each-table.md) |
 | Status | [A bench without a warm-up could miss its own load](a-late-bench-measured-no-load.md) |
 | Status | [A carried function or view that was altered on the replica stayed so](a-carried-function-that-was-altered-stayed-so.md) |
 | Status | [A copy that was down let `resync --all` get past a pause](a-silent-copy-let-a-resync-past-a-pause.md) |
@@ -1006,6 +1007,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [The status did not name a table that refused behind a stalled shard or a backlog](status-does-not-name-a-table-that-refuses.md) |
 | Status | [The status did not say that capture was holding a commit back](status-did-not-name-a-held-commit.md) |
 | Status | [The status did not warn of a spare copy that the head could not read](no-warning-for-a-spare-copy-that-the-head-cannot-read.md) |
+| Status | [The status did not warn that the certificates would end](the-status-did-not-warn-of-a-certificates-end.md) |
 | Status | [The status forgot at each try why the stream keeps failing](status-forgot-why-the-stream-fails-at-each-try.md) |
 | Status | [The status forgot the holder of a lock for a moment](status-forgets-the-holder-of-a-lock-for-a-moment.md) |
 | Status | [The status gave a kept copy the LSN of another site](status-gave-a-kept-copy-another-copys-lsn.md) |

@@ -79,8 +79,7 @@ public final class CertificateAuthority {
     }
   }
 
-  private static List<Path> complete(
-      CertificateFolder folder, List<NodeConfig> members, Duration life)
+  static List<Path> complete(CertificateFolder folder, List<NodeConfig> members, Duration life)
       throws IOException, GeneralSecurityException {
     List<Path> written = new ArrayList<>();
     if (!Files.exists(folder.authority())) {

@@ -38,10 +38,14 @@ public final class TlsIdentity {
   private final KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
   private final TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
   private final SSLContext context = SSLContext.getInstance(PROTOCOL);
+  private final Path file;
+  private final X509Certificate certificate;
 
   /** Only reads the files; see {@link #assume}. */
   public TlsIdentity(CertificateFolder folder, Path own)
       throws IOException, GeneralSecurityException {
+    file = own;
+    certificate = CertificateFolder.certificate(own);
     keys.init(PemReader.loadKeyStore(own.toFile(), own.toFile(), Optional.empty()), new char[0]);
     trust.init(PemReader.loadTrustStore(folder.trusted().toFile()));
     context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
@@ -58,6 +62,9 @@ public final class TlsIdentity {
           e.toString(),
           "Run \"tidemark certs --config FILE\", and copy this file and ca.pem here.");
     }
+    current
+        .flatMap(TlsIdentity::warning)
+        .ifPresent(LoggerFactory.getLogger(TlsIdentity.class)::warn);
     secureZooKeeper(folder, own);
   }
 
@@ -66,7 +73,6 @@ public final class TlsIdentity {
   }
 
   /** Reports mistakes in the files that would otherwise show only as failed handshakes. */
-  @SuppressWarnings("JavaUtilDate")
   private static void check(CertificateFolder folder, Path own)
       throws IOException, GeneralSecurityException {
     if (Files.getPosixFilePermissions(own).contains(PosixFilePermission.OTHERS_READ)) {
@@ -79,13 +85,16 @@ public final class TlsIdentity {
           "the certificate was not issued by the authority in " + folder.trusted());
     }
     certificate.checkValidity();
-    if (CertificateFolder.endsSoon(certificate)) {
-      LoggerFactory.getLogger(TlsIdentity.class)
-          .warn(
-              "certificate {} expires at {}; \"tidemark certs\" renews it",
-              own,
-              certificate.getNotAfter());
-    }
+  }
+
+  /** Empty until the certificate that this process has read is due for renewal. */
+  public Optional<String> warning() {
+    return Optional.of(certificate)
+        .filter(CertificateFolder::endsSoon)
+        .map(
+            ending ->
+                "certificate %s expires at %s; run \"tidemark certs\", and restart each node with its new one"
+                    .formatted(file, ending.getNotAfter().toInstant()));
   }
 
   private static void secureZooKeeper(CertificateFolder folder, Path own) {

@@ -3,9 +3,10 @@
 -- pg_index, and the types that those operators take, where they are an extension's.
 -- GROUP BY takes the equality of a type's default class, so no other is named. A key is cast to such an operator's
 -- type, so that no closer match can take its place.
+WITH chosen AS MATERIALIZED (SELECT * FROM pg_index WHERE indrelid IN (SELECT to_regclass(unnest(?::text[]))) AND indisvalid)
 SELECT relname, indrelid::regclass::text, coalesce(pg_get_expr(indpred, indrelid), 'true'), keys,
   pg_relation_size(indrelid), classes, amname, equalities, indexrelid, has_table_privilege('pg_index', 'UPDATE'), types
-FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam,
+FROM chosen JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam,
   LATERAL (
     SELECT
       array_agg(
@@ -23,5 +24,5 @@ FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = rela
           AND opcdefault AND oprnamespace <> 'pg_catalog'::regnamespace
           AND amopstrategy = CASE amname WHEN 'btree' THEN 3 WHEN 'hash' THEN 1 END) equality(operator, type) ON true)
     parts(keys, classes, equalities, types)
-WHERE indrelid IN (SELECT to_regclass(unnest(?::text[]))) AND indisvalid AND relname !~ '^digest_'
+WHERE relname !~ '^digest_'
 ORDER BY 1

@@ -18,6 +18,7 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
@@ -201,6 +202,7 @@ public final class StatusBuilder {
   private List<String> warnings(ClusterSnapshot cluster) {
     List<String> warnings = new ArrayList<>(poller.warnings());
     awaitedWord.get().ifPresent(warnings::add);
+    TlsIdentity.current().flatMap(TlsIdentity::warning).ifPresent(warnings::add);
     cluster
         .sites()
         .forEach(site -> warnings.addAll(SpareWarnings.of(config.site(site.spec().name()), site)));
