@@ -9,7 +9,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Lost data | [A cut-off lacks a table whose resync the source could not foresee](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md) |
 | Lost data | [DDL whose changes cannot all be printed holds back the grants at a promotion](ddl-that-cannot-be-printed-holds-back-the-grants.md) |
 | Wrong answer | [A change that has no guard shows in a query that reads no table](a-new-label-shows-at-a-cutoff-without-a-guard.md) |
-| Wrong answer | [A closed server answers by its old views and functions, if they read no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
+| Wrong answer | [A closed server answers by its old functions, if the query reads no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
 | Wrong answer | [A plan keeps an `IMMUTABLE` function's rows across a change of state that is not confirmed](a-plan-outlasts-an-unconfirmed-change-of-state.md) |

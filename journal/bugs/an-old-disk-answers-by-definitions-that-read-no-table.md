@@ -1,4 +1,4 @@
-# A closed server answers by its old views and functions, if they read no table
+# A closed server answers by its old functions, if the query reads no table
 
 Open. Wrong answer.
 
@@ -6,17 +6,26 @@ Open. Wrong answer.
 
 **How it showed.** The source replaced a view of constant rates and a function. A single server then returned with an old disk. It refused its tables, but gave (1, 100) to a reader that had got (2, 200). A head that the gate cannot reach does the same.
 
-**Cause.** Only the tables' views call `tidemark.guard()`.
+**Cause.** Only the tables' views called `tidemark.guard()`. An old disk cannot know what has changed since, so every carried view and routine needs the guard for good.
 
-**What was tried.** A healthy spare head did it too, and [now follows the source](a-spare-head-denied-what-the-source-had-granted.md). An old disk cannot know what has changed since, so every carried view and routine needs the guard for good.
-That was written, in 25 lines: `define` gave each routine, and each view that reads no relation, the form of [a cut-off's guard](../cutoffs.md) with a test of `tidemark.serving`. It was not kept. Its one test run timed out on a busy machine and showed nothing, and by reading it has these faults:
+**What is fixed.** A healthy spare head did it too, and [now follows the source](a-spare-head-denied-what-the-source-had-granted.md).
+A view that reads no relation keeps [a cut-off's guard](../cutoffs.md), which now asks `tidemark.guard()` too, and an upgrade adds it. It is an arm of a `UNION ALL`: with a `WHERE`, the planner would decide `rate = 2` by the old constant, and run nothing.
+Such a view pays that guard, and prints with it.
 
-- The guard is a second statement, so no SQL function would be inlined, and each call would take a query.
-- A dump is restored into a closed database, so it would fail at any check, index or generated column that calls a carried function.
-- Every routine would go through the rewriting of text that has had several bugs, and an upgrade would have to make them all again.
+**What is left.** A function that is called by itself. A view that names a table which its plan does not read. A view that was taken over from a user, or at a switchover, until the source changes it.
 
-An `IMMUTABLE` guard, which the planner folds away, would end the first: no session outlives a restart. It would miss the plans that a session keeps on a head that is cut off. Views alone have only the last fault.
+**What was tried.** Every routine got an `IMMUTABLE` guard in its text, which the planner folds away, and which lets a restore and Tidemark's own sessions pass. A function of one expression got it in a `CASE`, to stay inlined.
+Of the eight test classes that were run to their end on it, three failed:
+
+| Test | What the guard did |
+|---|---|
+| `TodaysDefinitionsTest` | A statement's functions no longer all read in one snapshot, and so gave a mixed answer. Functions that return a bare literal raised 42804 |
+| `ReplacedObjectsTest` | A user's view went on with a function's old text. Its copy by hand was probably no longer recognised, which goes by the text |
+| `ReplicaUsersCodeTest` | Indexes were left out: the guard's qualified name counts as a call of another role's code |
+
+So it gave wrong answers on a healthy server, to end one on a restored server, and was not kept. Each of these could be mended, but the rewriting would then apply to every routine for good, and not to a few for a while.
+It would still miss aggregates, a `STRICT` function of a null, and the plans that a session keeps on a head that is cut off.
 
 **How to avoid it.** Call `tidemark.consistent_lsn()`, or read a table, in the same transaction.
 
-**Test.** `old_disk_answers_by_its_old_views_and_functions` in [it/known-issues](../../it/known-issues), expected to fail.
+**Test.** `old_disk_answers_by_its_old_functions` in [it/known-issues](../../it/known-issues), expected to fail. For the views, `RestartTest.aRestartedOrRestoredReplicaRefusesUntilItIsProved`

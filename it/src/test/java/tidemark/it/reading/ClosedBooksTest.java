@@ -179,8 +179,14 @@ class ClosedBooksTest {
           });
 
       assertThat(answer(reader, "COMMIT; TABLE checked")).isEqualTo("2");
-      String texts = "SELECT pg_get_functiondef('fee'::regproc) || pg_get_viewdef('rates')";
+      String texts = "SELECT pg_get_functiondef('fee'::regproc) || pg_get_viewdef('checked')";
       replication.awaitRows(replication.replica(), texts, source.value(texts));
+      // One that reads no relation keeps a guard, but of no LSN.
+      Replication.eventually(
+          () ->
+              assertThat(replication.replica().value("SELECT pg_get_viewdef('rates')"))
+                  .containsOnlyOnce("tidemark.require_")
+                  .contains("'0'::bigint, '1'::xid8"));
     }
   }
 

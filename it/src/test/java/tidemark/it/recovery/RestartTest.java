@@ -123,18 +123,21 @@ class RestartTest {
   @Test
   void aRestartedOrRestoredReplicaRefusesUntilItIsProved() throws IOException {
     Database source = Servers.newDatabase();
-    source.execute("CREATE TABLE t (k int PRIMARY KEY)");
+    source.execute("CREATE TABLE t (k int PRIMARY KEY); CREATE VIEW rates AS SELECT 1 AS rate");
     try (Postgres server = Postgres.start();
         Scratch backup = Scratch.create("backup");
         Replication replication = Replication.between(source, server.createDatabase("replica"))) {
       Database replica = replication.replica();
       replication.assertSame();
+      replication.awaitRows(replica, "TABLE rates", "1");
       replication.run().kill();
       server.stop();
       copy(backup, server.dataFolder(), backup.folder().resolve("data"));
       server.restart();
       assertThat(refusal(replica, "SELECT FROM t WHERE k = 404")).isEqualTo("40001");
       assertThat(refusal(replica, "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
+      assertThat(refusal(replica, "TABLE rates")).isEqualTo("40001");
+      assertThat(refusal(replica, "SELECT FROM rates WHERE rate = 2")).isEqualTo("40001");
       replication.run().restart();
       replication.assertSameAfter("INSERT INTO t VALUES (1)");
 

@@ -166,6 +166,7 @@ class UpgradeTest {
           "GRANT SELECT ON altered_before TO pg_monitor");
       String books = source.value(BOOKS);
       if (!isFirst) {
+        replication.assertSameAfter("CREATE VIEW altered_rates AS SELECT 1 AS rate");
         finish(replication.cluster().command("cutoff", "create", "eve"), 0);
       }
       String slot = source.value("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary");
@@ -206,6 +207,8 @@ class UpgradeTest {
       assertThat(replica.value("TABLE altered_report")).isEqualTo(source.value(BOOKS));
       if (!isFirst) {
         assertThat(atCutoff(replica, "eve", BOOKS)).isEqualTo(books);
+        replication.awaitRows(
+            replica, "SELECT pg_get_viewdef('altered_rates') ~ 'require_view'", "t");
       }
       for (ChildProcess node : replication.cluster().nodes()) {
         assertThat(

@@ -1,4 +1,5 @@
 -- A view or routine that has changed has a guard in its own text, while a cut-off, pin or snapshot is older than that.
+-- A view that reads no relation has one for good: nothing else would refuse it on a closed server, where it may be outdated.
 
 CREATE FUNCTION tidemark.refuse_new_definition(what text) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
@@ -36,7 +37,9 @@ END $$;
 CREATE FUNCTION tidemark.require_view(what text, since int8, made_in xid8) RETURNS SETOF record
   LANGUAGE plpgsql STABLE PARALLEL RESTRICTED ROWS 1 AS $$
 BEGIN
-  PERFORM tidemark.require_definition(what, since, made_in);
+  IF to_regclass('tidemark.promotion') IS NULL THEN
+    PERFORM tidemark.guard(), tidemark.require_definition(what, since, made_in);
+  END IF;
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark.refuse_new_definition, tidemark.require_definition, tidemark.require_view TO PUBLIC;
 
@@ -47,6 +50,13 @@ BEGIN
     SELECT concat(
       nullif(guarded_below, 0), CASE WHEN asks_reader AND f.wanted ->> 'sql' LIKE '%SECURITY DEFINER%' THEN 'asks ' || opens_cursor END)
     FROM tidemark_data.meaning WHERE (object, kind) = (f.object, f.kind) AND form IS DISTINCT FROM 'aggregate'), '');
+END $$;
+
+CREATE FUNCTION tidemark_data.reads_no_relation(view oid) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN NOT EXISTS (
+    SELECT FROM tidemark_data.used_by('VIEW', view) JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
+    WHERE refobjid <> view AND relkind <> 'c');
 END $$;
 
 -- A union keeps a join's condition from the tables' indexes. So a view that replaces nothing gets only a WHERE: if a plan
@@ -65,7 +75,7 @@ DECLARE
     FROM pg_attribute WHERE attrelid = id AND attnum > 0);
 BEGIN
   RETURN concat(start, ' WITH (' || options || ')', ' AS ', CASE
-    WHEN m.replaces AND columns IS NOT NULL
+    WHEN (m.replaces OR tidemark_data.reads_no_relation(id)) AND columns IS NOT NULL
     THEN format('SELECT * FROM tidemark.require_view%s _tm_guard(%s) UNION ALL (%s)', arguments, columns, query)
     ELSE format('SELECT * FROM (%s) _tm_guarded WHERE (SELECT tidemark.require_definition%s)', query, arguments) END);
 END $$;
@@ -145,7 +155,10 @@ DECLARE
     '(%L, %L, %L)', lower(f.kind) || ' ' || m.qualified, m.guarded_below, CASE WHEN m.replaces THEN m.noted_in ELSE '1' END);
 BEGIN
   PERFORM tidemark_data.raise_routines_version() WHERE m.replaces AND f.kind = 'ROUTINE';
-  IF m.guarded_below > 0 AND m.form IS DISTINCT FROM 'aggregate' THEN
+  IF m.guarded_below > 0 AND m.form IS DISTINCT FROM 'aggregate' OR m.kind = 'VIEW' AND tidemark_data.reads_no_relation(id) AND EXISTS (
+      -- A user's own keeps its text, by which it is taken over again.
+      SELECT FROM tidemark_data.followed
+      WHERE (object, kind) = (f.object, f.kind) AND (adopted IS NULL OR left(f.made, 32) <> tidemark_data.digest_of(f))) THEN
     statement := CASE f.kind
       WHEN 'VIEW' THEN tidemark_data.guarded_view(id, statement, m, arguments)
       ELSE tidemark_data.guarded_routine(id, m.replaces, 'tidemark.require_definition' || arguments) END;
