@@ -94,12 +94,12 @@ def restarted_site_stays_closed_while_capture_is_down(rig):
 
 
 @expected_to_fail("large-transaction-is-decoded-again-after-a-failover", fails_with="decoded .* again")
-@case(source={"binaries": release("18")}, config=LOGICAL)
+@case(source={"binaries": release("18"), "extra": "logical_decoding_work_mem = 4MB"}, config=LOGICAL)
 def large_transaction_is_decoded_again_after_a_failover(rig):
     """Capture restarts while a large transaction is open. Later commits wait until the source has decoded all of it again."""
     def decoded():
         time.sleep(3)
-        return rig.source.sql("SELECT total_bytes >> 20 FROM pg_stat_replication_slots")[0][0]
+        return rig.source.sql("SELECT spill_bytes >> 20 FROM pg_stat_replication_slots JOIN pg_replication_slots USING (slot_name) WHERE NOT temporary")[0][0]
 
     rig.follow("CREATE TABLE notes (id int PRIMARY KEY, note text)")
     job = left_open(rig, "BEGIN; INSERT INTO notes SELECT i, repeat('x', 1000) FROM generate_series(1, 50000) i")

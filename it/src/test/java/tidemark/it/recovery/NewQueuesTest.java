@@ -9,6 +9,7 @@ import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.recovery.Rebuilds.cluster;
 import static tidemark.it.recovery.Rebuilds.replicate;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.it.source.RewritingProxy;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
@@ -218,43 +220,37 @@ class NewQueuesTest {
     }
   }
 
-  /** It has a row that cannot be carried, and another commit closes that table while it is open. */
+  /**
+   * It has a row that cannot be carried, so capture drops that table's rows. A proxy makes it pass
+   * them on the second time, as it does if it finds the table closed by then.
+   */
   @SideBySide
   @Test
-  void aCopyIsRebuiltIfACommitComesAgainWithOtherChanges() throws SQLException {
+  void aCopyIsRebuiltIfACommitComesAgainWithOtherChanges() throws IOException, SQLException {
     Database source = Servers.newDatabase();
     source.execute(
         TABLE, LEDGER, "ALTER TABLE altered ADD named regclass; ALTER TABLE debits ADD note text");
     Database replica = Servers.newDatabase();
-    String odd = "INSERT INTO altered VALUES (%d, 'pg_toast.pg_toast_2619');";
-    try (Replication replication =
-        Replication.between(
-            source,
-            replica,
-            it ->
-                Replication.continuing(
-                    it.channels(1)
-                        .accept(List.of("type:regclass"))
-                        .set("apply.evict-after", "1h")))) {
+    String odd = "pg_toast.pg_toast_2619";
+    try (RewritingProxy proxy = new RewritingProxy(source.port());
+        Replication replication =
+            Replication.between(
+                new Database(proxy.port(), source.name()),
+                replica,
+                it ->
+                    Replication.continuing(
+                        it.channels(1)
+                            .accept(List.of("type:regclass"))
+                            .set("apply.evict-after", "1h")))) {
       replication.catchUp();
       replication.awaitOpen();
-      try (ReplicaLock unused = ReplicaLock.onTable(replica, "credits");
-          OpenTransaction large =
-              OpenTransaction.on(
-                  source,
-                  "BEGIN; "
-                      + odd.formatted(0)
-                      + " INSERT INTO altered SELECT generate_series(1, 100); INSERT INTO debits"
-                      + " SELECT g, repeat('x', 1500) FROM generate_series(1, 20000) g")) {
-        source.execute(ROWS.formatted(1, 1));
-        eventually(
-            () -> assertThat(replica.rows("SELECT FROM tidemark_data.stage LIMIT 1")).isNotEmpty());
-        source.execute(odd.formatted(-1));
-        String passed =
-            "SELECT confirmed_flush_lsn >= '%s' %s".formatted(replication.sourceLsn(), SLOT);
-        source.execute(ROWS.formatted(2, 2));
-        eventually(() -> assertThat(source.value(passed)).isEqualTo("t"));
-        large.execute("INSERT INTO credits VALUES (1); COMMIT");
+      try (ReplicaLock unused = ReplicaLock.onTable(replica, "credits")) {
+        source.execute(
+            """
+            BEGIN; INSERT INTO altered VALUES (0, '%s'); INSERT INTO altered SELECT generate_series(1, 100);
+            INSERT INTO debits SELECT g, repeat('x', 1500) FROM generate_series(1, 20000) g;
+            INSERT INTO credits VALUES (1); COMMIT"""
+                .formatted(odd));
         eventually(
             () ->
                 assertThat(replica.rows("SELECT FROM tidemark_data.channel WHERE ordinal > 100"))
@@ -265,6 +261,7 @@ class NewQueuesTest {
       }
       // No copy can be built with that value.
       source.execute("UPDATE altered SET named = NULL");
+      proxy.replaceInAnswers(odd, "pg_catalog.pg_database");
       replication.run().restart();
 
       eventually(

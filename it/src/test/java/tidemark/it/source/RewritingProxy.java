@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 import tidemark.lab.rig.Scratch;
 
 /** A proxy in front of a server that replaces text in the requests by other text as long. */
-final class RewritingProxy implements AutoCloseable {
+public final class RewritingProxy implements AutoCloseable {
   private final Scratch scratch = Scratch.create("proxy");
   private final ServerSocket listener;
   private final Map<String, String> replacements = new ConcurrentHashMap<>();
@@ -25,12 +25,12 @@ final class RewritingProxy implements AutoCloseable {
   private volatile Duration answerPause = Duration.ZERO;
   private volatile UnaryOperator<String> answerFilter = UnaryOperator.identity();
 
-  RewritingProxy(int serverPort) throws IOException {
+  public RewritingProxy(int serverPort) throws IOException {
     listener = new ServerSocket(scratch.reservePorts(), 50, InetAddress.getLoopbackAddress());
     inBackground(() -> accept(serverPort));
   }
 
-  int port() {
+  public int port() {
     return listener.getLocalPort();
   }
 
@@ -39,7 +39,7 @@ final class RewritingProxy implements AutoCloseable {
   }
 
   /** Takes the place of the last such replacement. */
-  void replaceInAnswers(String text, String replacement) {
+  public void replaceInAnswers(String text, String replacement) {
     answerFilter = answer -> answer.replace(text, replacement);
   }
 
