@@ -12,6 +12,7 @@ its own look and its `setval`, and its successor stops before the next.
 
 **What was tried.** A reset [without a restart is repaired](setting-a-note-on-the-source-stops-replication.md). To go on after a restart too would let a restore pass. What that role cannot
 write takes DDL to change, which would fire the users' event triggers all the time.
+Only thought about: that role cannot move the slot, whose position could stand in for the note. But it trails what was read, and a crash sets it back, so most such restarts would still stop.
 
 **How to avoid it.** Leave schemas named `tidemark_*` out of such scripts. If you are sure that the source was not restored, run
 `SELECT setval('tidemark_..._notes.read_limit', (pg_current_wal_lsn() - '0/0')::int8)` there, and the same for `commit_limit`. Capture goes on within a minute.

@@ -8,7 +8,7 @@ Open. Stall.
 
 **Cause.** PostgreSQL's walsender locks a composite type to print its values; the physical decoder takes no lock. DDL costs the replica more than the source.
 
-**What was tried.** Nothing yet. No small fix is known.
+**What was tried.** Nothing was built. A new walsender would wait for the same lock, and leaving that table out would show half a transaction. Ending the user's session is left to the operator.
 
 **How to avoid it.** Commit `ALTER TYPE` at once. The status names the pid.
 
