@@ -602,6 +602,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A change to an unused type closed every table at earlier cut-offs](an-unused-type-closed-every-table-at-a-cutoff.md) |
 | Stop | [A change to thousands of tables at once overflowed the replica's lock table](views-of-many-tables-overflow-the-lock-table.md) |
 | Stop | [A channel's wait for a moved row had no end](wait-for-a-moved-row-has-no-end.md) |
+| Stop | [A child's plain column under a generated one stopped a switchover behind the fence](a-childs-plain-column-stopped-a-switchover.md) |
 | Stop | [A client that sends each query as a cursor could neither read a cut-off nor pin](a-client-with-cursors-could-not-choose-a-cutoff.md) |
 | Stop | [A clone took the idle slot of the original](a-clone-can-still-pass-for-the-original.md) |
 | Stop | [A cluster of one node stopped when a second was added to its file](a-cluster-of-one-node-could-not-grow.md) |

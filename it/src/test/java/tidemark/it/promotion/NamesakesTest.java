@@ -45,6 +45,23 @@ class NamesakesTest {
 
   @SideBySide
   @Test
+  void soIsAChildsPlainColumnWithTheNameOfItsParentsGeneratedOne() {
+    onOneServer(
+        """
+        CREATE TABLE loans (id int); CREATE TABLE past (fee int) INHERITS (loans);
+        ALTER TABLE loans ADD fee int GENERATED ALWAYS AS (id + 1) STORED
+        """,
+        replication -> {
+          assertThat(finish(replication.cluster().command("promote", "--dry-run"), 1))
+              .contains("public.past cannot inherit from public.loans");
+
+          replication.assertSameAfter("ALTER TABLE past NO INHERIT loans");
+          assertThat(promote(replication.cluster()).leftOut()).isEmpty();
+        });
+  }
+
+  @SideBySide
+  @Test
   void aStrangersNamesakeIsRefusedBeforeTheFenceAndNeverUsedBehindIt() {
     String schema =
         """

@@ -59,9 +59,10 @@ record PreFenceChecks(ReachableServers.Best best) {
     problems.addAll(new SequenceReader(source.impatientSession()).unreadable());
     Set<Problem> taken = takenNames(tables);
     problems.addAll(taken);
-    ConversionCheck names = new ConversionCheck(best.primary().session(), tables);
-    problems.addAll(names.contestedNames());
-    problems.addAll(names.takenNamesOfIndexes());
+    ConversionCheck check = new ConversionCheck(best.primary().session(), tables);
+    problems.addAll(check.contestedNames());
+    problems.addAll(check.takenNamesOfIndexes());
+    problems.addAll(check.unjoinableChildren());
     // Trying the partitions would use those names.
     for (SiteServer shard : taken.isEmpty() ? best.shards() : List.<SiteServer>of()) {
       Session session = shard.session();

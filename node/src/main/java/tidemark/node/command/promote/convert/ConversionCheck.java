@@ -3,6 +3,7 @@ package tidemark.node.command.promote.convert;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.Problem;
 import tidemark.node.base.postgres.Database;
@@ -47,6 +48,35 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
             promotedTables.all(Index.class).stream()
                 .map(Index::qualifiedName)
                 .toArray(String[]::new));
+  }
+
+  /**
+   * {@code ADD COLUMN} on a parent can give a generated column to a child that has a plain one of
+   * that name. PostgreSQL cannot make such a family again.
+   */
+  public List<Problem> unjoinableChildren() {
+    List<Problem> problems = new ArrayList<>();
+    for (Relation child : promotedTables.all(Relation.class)) {
+      for (Relation parent : promotedTables.parents(child)) {
+        Set<String> generated =
+            parent.columns().stream()
+                .filter(column -> !column.generated().isEmpty())
+                .map(Column::unquoted)
+                .collect(Collectors.toSet());
+        child.columns().stream()
+            .filter(column -> column.generated().isEmpty() && generated.contains(column.unquoted()))
+            .map(
+                column ->
+                    new Problem(
+                        "table %s cannot inherit from %s on the replica"
+                            .formatted(child.name(), parent.name()),
+                        "Column %s is generated in the parent, and not in the child."
+                            .formatted(column.name()),
+                        "On the source, drop the parent's expression or end the inheritance. Then promote again."))
+            .forEach(problems::add);
+      }
+    }
+    return problems;
   }
 
   /** The partitioned tables that this copy could not have, for their key or for a row. */
