@@ -5,7 +5,28 @@ that it names, and so is what it calls open.
 
 ## What the passes on `2cc89278` found
 
-[The manual](../docs/promises.md#results) has their figures. The two passes ran side by side.
+On `2cc89278`, with `--decoding physical`, on 32 cores (AMD EPYC) that other work overloaded. So the time limits were doubled (`--slack 2`); all else is the default.
+*Pressure* is the share of time in which a task waited for a processor. Each pass ran once, and none ran on later code or with the default decoding, `auto`.
+
+| Pass | Minutes | Pressure | Transactions | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|---|
+| `single` | 20 | 85% | 79,416 | 44,867 | 37 | 3, at a cut-off | 8, 12, 20, 22, 23, 43, 80 |
+| `cluster` | 25 | 82% | 94,039 | 97,049 | 40 | 0 | 8, 12, 20, 22, 36, 43 |
+
+| Broken | By |
+|---|---|
+| 8. An idle source holds nothing back | Four commits showed late, where 8 s are allowed. In `single` one took 14 s, at 97% pressure. In `cluster` the site was still two minutes behind when the source fell idle |
+| 12. A table that exists is never denied | [A server with an empty or old disk](bugs/server-denies-a-name-that-exists.md), in 142 errors. In 40 more, [a table that did not exist yet gave 42703](bugs/a-stub-says-that-a-column-is-missing.md) and not 42P01 |
+| 20, 23, 36. Everything catches up, and closed tables open | [One round of each pass was late](promise-checks.md#two-late-rounds), at 93 to 97% pressure: 181 s after a kill of `run`, and 247 s for the cluster's start. Overload is the likely cause, but no pass on an idle machine has confirmed that |
+| 22. A restarted server answers within 5 s | [A replica that restarted together with `run`](bugs/restarted-machine-stays-closed-while-the-source-is-down.md) took 17 to 59 s, three times. After a power loss of all machines, both sites [waited for capture](bugs/restarted-site-stays-closed-while-capture-is-down.md) for 14 s |
+| 43. No statement waits on the source | [An index build waited for the sync or `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md), for up to 47 s |
+| 80. A cut-off shows its commit | During `promote --source-lost`, three reads at a cut-off showed the promotion's final LSN instead |
+
+- **Held:** 1 to 7, 9 to 11, 13 to 18, 21, 24 to 28, 30, 32, 33, 35, 37, 39, 42, 44, 46 to 54, 56, 57, 59, 60, 65 and 74.
+- **Not exercised:** 19, 29, 31, 34, 38, 40, 41, 45, 58, 62, 66 and 72, most of which need another timetable.
+- **Left to the project's own tests:** 55, 61, 63, 64, 67 to 71, 73 and 75 to 79.
+
+The two passes ran side by side.
 
 ### A stub under a later table's name
 
