@@ -961,6 +961,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A declined promotion closed a restored copy's empty tables, and nothing could keep them](declined-promotion-closed-a-restored-copys-empty-tables.md) |
 | Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
 | Status | [A head that was active again said that a pin did not exist](a-head-that-served-again-denied-a-pin.md) |
+| Status | [A new gate listed the first sync's closed tables as closed again](a-new-gate-listed-the-first-syncs-closed-tables.md) |
 | Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
 | Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
 | Status | [A parallel query could not confirm a cut-off](a-parallel-query-could-not-confirm-a-cutoff.md) |

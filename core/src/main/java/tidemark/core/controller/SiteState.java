@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -474,7 +475,13 @@ final class SiteState {
       List<ClusterSnapshot.Copy> copySnapshots,
       ClusterSnapshot.Heads heads) {
     TimedLsn frontier = spec.waitsForClosedTables() ? applied() : consistent;
-    Catalog closed = closedTables.dated(readableAt(frontier));
+    Catalog recorded = catalogs.at(frontier.lsn()).catalog();
+    if (hasHeads() && open && !catalogs.isReportedAt(frontier.lsn())) {
+      // The first sync's catalog stands in, and its closed tables may long be open.
+      recorded = recorded.withClosed(Map.of());
+    }
+    Catalog closed =
+        closedTables.dated(QuarantinedRelation.closeIn(recorded, frontier.lsn(), quarantined()));
     return new ClusterSnapshot.Site(
         spec,
         consistent,

@@ -183,6 +183,37 @@ class SiteStateTest {
   }
 
   @Test
+  void norDoesItListTheTablesThatTheFirstSyncHadLeftClosed() {
+    ClusterSpec.Site spec = Specs.sharded(1, 1, 1);
+    ClusterSpec usual = Specs.cluster(spec, 1, 1, MaxSkew.UNLIMITED);
+    ClusterState cluster =
+        new ClusterState(
+            new ClusterSpec(
+                usual.channels(),
+                usual.captures(),
+                closed(100, 0),
+                usual.sites(),
+                usual.applyNodes(),
+                usual.skew(),
+                usual.applyConnections(),
+                usual.giveUp(),
+                usual.rowRetention(),
+                usual.reportInterval()),
+            0,
+            0);
+    SiteState site = cluster.site(spec.name());
+    site.published(at(500), step);
+    site.opened();
+
+    assertThat(snapshot(cluster, site).frontier().catalog().closed()).isEmpty();
+    assertThat(snapshot(cluster, site).reportable()).isEmpty();
+
+    site.catalogs().add("copy", closed(100, 0));
+
+    assertThat(snapshot(cluster, site).frontier().catalog().closed()).containsKey(7);
+  }
+
+  @Test
   void aCopyThatIsFoundEmptyHasNoFloorFromItsLastRebuild() {
     SiteState site = site(Specs.sharded(1, 1, 2));
     CopyState copy = site.read(0);
