@@ -931,6 +931,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [An index that was made just after a large rollback was left out](an-index-after-a-rollback-was-left-out.md) |
 | Stall | [An only head opened before its shards admitted it](a-head-opened-before-its-shards-admitted-it.md) |
 | Stall | [An open `ANALYZE` on the replica held back a change of roles](an-open-analyze-held-back-a-change-of-roles.md) |
+| Stall | [An upgrade soon after a switchover resynced every table](an-early-upgrade-closed-every-table.md) |
 | Stall | [Any role on the source could hold up capture](any-role-on-the-source-can-hold-up-capture.md) |
 | Stall | [At a cut-off, `consistent_lsn()` in a select list discarded all plans for each row](a-stamped-report-discarded-its-plans-for-each-row.md) |
 | Stall | [Capture stopped within a minute when the source admitted no new session](capture-stopped-when-the-source-admitted-no-session.md) |

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +104,23 @@ class SourceLookTest {
         source.execute(ON_RELATIONS.get(0));
         assertThat(versions(look)).isNotEqualTo(before);
       }
+    }
+  }
+
+  /** An upgrade replaces them. */
+  @Test
+  void newBodiesOfTheTriggersFunctionsAreNoLapse() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
+        WatchedSource source = WatchedSource.on(server, SCHEMA);
+        Scope scope = new Scope()) {
+      SourceLook look = source.asSource().schemaProbe(scope, source.slot()).orElseThrow().look();
+      source.execute("DO $$ BEGIN EXECUTE pg_get_functiondef('@.after_ddl'::regproc); END $$");
+      assertThat(versions(look).triggersLapsedSince(0)).isFalse();
+
+      source.execute(
+          "DROP EVENT TRIGGER @_drop",
+          "CREATE EVENT TRIGGER @_drop ON sql_drop EXECUTE FUNCTION @.after_ddl()");
+      assertThat(versions(look).triggersLapsedSince(0)).isTrue();
     }
   }
 
