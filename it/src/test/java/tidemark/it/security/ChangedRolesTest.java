@@ -124,23 +124,24 @@ class ChangedRolesTest {
     createRole("olga", "");
     createRole("deputy", "IN ROLE olga");
     createRole("successor", "");
-    bank.migrate(LIMITED.formatted("loans") + ";" + LIMITED.formatted("drafts"));
-    bank.migrate("RESET ROLE; ALTER TABLE drafts OWNER TO olga; ALTER TABLE loans OWNER TO olga");
-    assertThat(bank.as("deputy", "SELECT max(id) FROM loans")).isEqualTo("2");
+    bank.migrate(LIMITED.formatted("mortgages") + ";" + LIMITED.formatted("drafts"));
+    bank.migrate(
+        "RESET ROLE; ALTER TABLE drafts OWNER TO olga; ALTER TABLE mortgages OWNER TO olga");
+    assertThat(bank.as("deputy", "SELECT max(id) FROM mortgages")).isEqualTo("2");
 
     try (OpenTransaction late = keepReadingsAway()) {
       bank.migrate(
           "RESET ROLE; REASSIGN OWNED BY olga TO successor; ALTER TABLE drafts OWNER TO olga");
-      bank.migrate("RESET ROLE; INSERT INTO loans VALUES (3)");
+      bank.migrate("RESET ROLE; INSERT INTO mortgages VALUES (3)");
 
-      assertThat(atOnce("olga", "SELECT max(id) FROM loans")).isIn("1", "40001");
-      assertThat(atOnce("deputy", "SELECT max(id) FROM loans")).isIn("1", "40001");
-      assertThat(bank.as("app", "SELECT max(id) FROM loans")).isEqualTo("1");
+      assertThat(atOnce("olga", "SELECT max(id) FROM mortgages")).isIn("1", "40001");
+      assertThat(atOnce("deputy", "SELECT max(id) FROM mortgages")).isIn("1", "40001");
+      assertThat(bank.as("app", "SELECT max(id) FROM mortgages")).isEqualTo("1");
       late.execute("ROLLBACK");
     }
 
-    bank.await("olga", "SELECT max(l.id) || ' ' || max(d.id) FROM loans l, drafts d", "1 2");
-    assertThat(bank.as("successor", "SELECT max(id) FROM loans")).isEqualTo("3");
+    bank.await("olga", "SELECT max(l.id) || ' ' || max(d.id) FROM mortgages l, drafts d", "1 2");
+    assertThat(bank.as("successor", "SELECT max(id) FROM mortgages")).isEqualTo("3");
   }
 
   @Test
