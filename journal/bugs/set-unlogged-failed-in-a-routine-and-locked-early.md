@@ -14,6 +14,9 @@ the statement of the innermost routine, or the body of an SQL function that it o
 
 **What was rejected.** Taking the owner from the call stack, which is text that any user can forge. Locking with the caller's rights would need functions that everyone may call, and whoever may use their schema can lock what is in it.
 
+**What went wrong.** An independent test found two bugs in the first version. The new trigger called `set_config` with the user's rights, so where that is revoked from `PUBLIC`, every `ALTER TABLE` failed.
+And a `RESET ALL` in a `DO` block lost the count, so a later `SET UNLOGGED` failed. It still does if a routine that the string calls has that command.
+
 **Cost.** One more call of a function for each `ALTER TABLE`.
 
 **Limits.** [Some forms still fail or lock early](set-unlogged-fails-or-locks-early.md).

@@ -76,6 +76,26 @@ class SetUnloggedTest {
   }
 
   @Test
+  void noCommandNeedsTheRightToCallAFunction() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TABLES)) {
+      source.execute("REVOKE ALL ON FUNCTION set_config, format(text, \"any\") FROM PUBLIC");
+      String commands = "ALTER TABLE a ADD x int; DO 'BEGIN ALTER TABLE a SET UNLOGGED; END'";
+      assertThat(refusal(source.database(), "SET SESSION AUTHORIZATION owner; " + commands))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void aResetOfAllSettingsAmidTheQueryStringDoesNoHarm() throws SQLException {
+    try (WatchedSource source = WatchedSource.on(server, TABLES)) {
+      inOneQuery(
+          source,
+          "ALTER TABLE a ADD x int; DO $$ BEGIN RESET ALL; END $$; ALTER TABLE a SET UNLOGGED");
+      assertThat(source.database().rows(UNLOGGED)).containsExactly("a");
+    }
+  }
+
+  @Test
   void aTableIsNotLockedBeforeItsStatement() throws SQLException {
     String unlocked =
         "; SELECT 1 / (1 - sign(count(*))) FROM pg_locks WHERE relation = '%s'::regclass AND pid = pg_backend_pid(); ";

@@ -12,7 +12,7 @@ DECLARE
         OR _text ^@ 'SQL statement "' AND strpos(_text, E'"\nPL/') > 0
           AND strpos(split_part(_text, E'"\nPL/', 1), E'\nSQL ') = 0)
       AND EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '{name}_caller' AND evtenabled = 'A')
-      THEN current_setting('{name}.caller')::name
+      THEN coalesce(nullif(current_setting('{name}.caller', true), '')::name, session_user)
     ELSE session_user END;
   -- A dot for each ALTER TABLE of the client's query string so far, after the time of that string. It is set here, where no
   -- error undoes it.
@@ -52,7 +52,8 @@ BEGIN
     chr(1) || '\1', 'g');
   _text := replace(replace(_text, chr(1) || '"', '"'), chr(1), ' ');
   -- Later statements get their own turn, unless the count may be too low, or a comment or string was not understood.
-  IF _counted IS NOT NULL AND _text !~* '\m(rollback|abort|reset\s+all|event_triggers)\M|[*]/|''' THEN
+  IF _counted IS NOT NULL AND current_query() !~* '\m(rollback|abort|reset\s+all|event_triggers)\M'
+    AND _text !~ '[*]/|''' THEN
     _text := (
       SELECT string_agg(statement, ';')
       FROM (

@@ -263,10 +263,13 @@ BEGIN
   RETURN pg_catalog.array_remove(pg_catalog.current_schemas(true), '{name}');
 END $body$;
 -- A SECURITY DEFINER function cannot tell who was the current user. This one's trigger fires just before the next one's,
--- and so overwrites whatever a user has put into the setting.
-CREATE FUNCTION {name}.note_caller() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+-- and so overwrites whatever a user has put into the setting. It has the user's rights, and any function may be denied to those.
+CREATE FUNCTION {name}.note_caller() RETURNS event_trigger LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp SET exit_on_error = off AS $body$
 BEGIN
-  PERFORM set_config('{name}.caller', current_user, true);
+  EXECUTE format('SET LOCAL {name}.caller = %L', current_user);
+EXCEPTION WHEN insufficient_privilege THEN
+  SET LOCAL {name}.caller = '';
 END $body$;
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
