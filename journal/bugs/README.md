@@ -46,6 +46,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [With `plain-role`, a table's view that was given to a superuser stops the site](a-view-given-to-a-superuser-stops-a-plain-roles-site.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Stop | [Without a superuser, tables stay closed after the source moves an extension](plain-role-cannot-follow-a-moved-extension.md) |
+| Stop | [Without two spare slots, a job can drop the slot between two walsenders](without-spare-slots-a-job-can-drop-the-slot-between-two-walsenders.md) |
 | Stop | [`pg_upgrade` refuses every copy and head](pg-upgrade-refuses-a-replica.md) |
 | Harm to the source | [A very short `lock_timeout` expires behind a sync, and the owner's dump no longer restores](source-users-notice-the-sync-and-the-triggers.md) |
 | Harm to the source | [After `pg_upgrade` of the source, `destroy` leaves `REPLICA IDENTITY FULL`](pg-upgrade-loses-the-old-replica-identities.md) |

@@ -15,6 +15,6 @@ A `Begin` names its commit's LSN, and [nothing is streamed](../no-streaming.md).
 
 **[What remains](a-revert-can-splice-the-replication-stream.md).** A revert that takes under 0.5 s, while the slot keeps over 64 MB.
 
-**Cost.** With `track_commit_timestamp`, the second decoding's 0.3 s of lag, session and slot. With no slot, up to four new walsenders a second, each with two connections and a few lines in the source's log. The slot is inactive for a moment between two.
+**Cost.** With `track_commit_timestamp`, the second decoding's 0.3 s of lag, session and slot. With no slot, up to four new walsenders a second, each with two connections and a few lines in the source's log. The slot is inactive for a moment between two, so [a clean-up job can drop it](without-spare-slots-a-job-can-drop-the-slot-between-two-walsenders.md).
 
 **Test.** `SplicedStreamTest.rowsThatTheSourceDecodesOtherwiseAreReadAgain` has the setting on, and ends with no slot to spare. `RetriedDdlTest` shows that capture does not start again.

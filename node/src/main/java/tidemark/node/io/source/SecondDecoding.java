@@ -223,7 +223,8 @@ final class SecondDecoding implements MessageStream {
         throw e;
       }
       WARNINGS.warn(
-          "the source cannot decode its WAL a second time, so capture reads it with one walsender after another: "
+          "the source cannot decode its WAL a second time, so capture reads it with one walsender after another,"
+              + " and nothing must drop its slot while that is inactive in between: "
               + Database.firstLine(e));
       retryNanos = System.nanoTime() + RETRY_NANOS;
       return false;
