@@ -6,11 +6,11 @@ from runner import *
 @expected_to_fail("a-view-given-to-a-superuser-stops-a-plain-roles-site", fails_with="the site stands still")
 @case()
 def view_given_to_a_superuser_stops_a_plain_roles_site(rig):
-    """Tidemark's role on the replica is no superuser, and no longer owns a table's view."""
+    """Tidemark's role on the replica is no superuser, and no longer owns a table's view, on which another is built."""
     rig.replica.sql("CREATE ROLE plain LOGIN IN ROLE pg_signal_backend; ALTER DATABASE postgres OWNER TO plain")
     rig.config.write_text(rig.config.read_text().replace(rig.replica.uri, rig.replica.uri.replace("postgres@", "plain@")))
     rig.follow("CREATE TABLE rates (id int PRIMARY KEY)")
-    rig.replica.sql("ALTER VIEW rates OWNER TO postgres")
+    rig.replica.sql("ALTER VIEW rates OWNER TO postgres; CREATE VIEW own AS TABLE rates")
     rig.source.sql("GRANT SELECT ON rates TO PUBLIC; ALTER TABLE rates ADD n int")
     rig.source.sql("INSERT INTO bystander DEFAULT VALUES")
     assert rig.caught_up(30), "the site stands still"

@@ -43,7 +43,7 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
 | Stop | [With `plain-role`, a dump with `--create` restores nothing](a-plain-roles-dump-with-its-database-restores-nothing.md) |
-| Stop | [With `plain-role`, a table's view that was given to a superuser stops the site](a-view-given-to-a-superuser-stops-a-plain-roles-site.md) |
+| Stop | [With `plain-role`, a table's view that was given to another role stops the site](a-view-given-to-a-superuser-stops-a-plain-roles-site.md) |
 | Stop | [Without a gate, a site stays closed if its head and copies restart together](site-without-a-gate-stays-closed-after-a-restart.md) |
 | Stop | [Without a superuser, tables stay closed after the source moves an extension](plain-role-cannot-follow-a-moved-extension.md) |
 | Stop | [Without two spare slots, a job can drop the slot between two walsenders](without-spare-slots-a-job-can-drop-the-slot-between-two-walsenders.md) |
@@ -579,6 +579,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [The way back restored a revoked grant on a column, or stopped at one](the-way-back-restored-a-revoked-column-grant.md) |
 | Security | [The way back restored rights that had been revoked on the new primary](the-way-back-restored-revoked-rights.md) |
 | Security | [What the source had revoked on a catalog or a language was open again after a promotion](revocations-came-back-after-a-promotion.md) |
+| Security | [With `plain-role`, a REVOKE did not reach a view that was given to another role](a-revoke-missed-a-view-that-was-given-away.md) |
 | Security | [Without TLS, another user of the machine could pose as a stopped node](without-tls-another-user-can-pose-as-a-stopped-node.md) |
 | Security | [Without a superuser on the replica, a promotion undid a change of owner in the source's last moments](plain-role-undoes-a-lost-change-of-owner.md) |
 | Security | [`BYPASSRLS` that the source had taken away held on the replica](a-lost-attribute-held-on-the-replica.md) |

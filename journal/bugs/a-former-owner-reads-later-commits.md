@@ -11,6 +11,7 @@ Fixed. Security.
 **Fix.** [The roles](../roles-before-commits.md), which come before any later commit, now say who owns the tables and schemas that were altered last, and what each owner has held longest (`owners.sql`).
 A look that has scanned the catalogs reads that again. Where a server's definitions give one of those to another role, that role and its members get 40001 until the two agree (`former-owners.sql`).
 A role that keeps something from before the change is not refused: that was `ALTER ... OWNER TO`, which comes with its commit. Nor is a member of the new owner.
+At first a table that was dropped between two of another owner's passed for that one's, and a paused site refused its owner, as an independent test found. So each range has its size.
 Capture remembers nothing, so this also covers what happened while it was down.
 
 **What was designed, and not built.**

@@ -12,6 +12,7 @@ Tidemark's role may not create.
 
 **What was tried.** Closing only that table is what Tidemark did before, and gave readers the wrong rows. The schema's owner may drop the user's table,
 which would lose its rows. Waiting is the least of the three.
+A function that a superuser installs for the renaming was only thought about. It would give the role what `plain-role` is chosen to withhold.
 
 **How to avoid it.** Keep users' own objects in schemas that the source does not have, or make Tidemark's role a member of their owners. If the name cannot be freed,
 `exclude` the table and run `resync --all`; dropping it on the source does not end the wait.

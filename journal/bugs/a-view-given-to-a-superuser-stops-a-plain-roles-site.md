@@ -1,4 +1,4 @@
-# With `plain-role`, a table's view that was given to a superuser stops the site
+# With `plain-role`, a table's view that was given to another role stops the site
 
 Open. Stop.
 
@@ -6,9 +6,12 @@ Open. Stop.
 
 **How it showed.** After `ALTER VIEW rates OWNER TO postgres` on the replica, the next change of that table held up all tables.
 
-**Cause.** Tidemark's role can neither replace that view nor make it refuse readers, so it cannot close the table and go on.
+**Cause.** Tidemark's role cannot replace that view.
 
-**What was tried.** Nothing.
+**What is fixed.** As the owner of the schema it may drop the view. So it makes a superuser's again, with its privileges, within 5 s (`given-views.sql`). That costs such a role a look at its views' owners every 5 s on each apply node.
+`RowLocksTest.aPlainRoleMakesAViewAgainThatWasGivenToASuperuser` shows it. At first that was done only when a session began, but a schema change that fails is tried again in the same one.
+
+**What is left.** Dropping a view that something is built on would take that along. One that an ordinary role has got may have that role's definition. There the site waits, also [for a `GRANT` or `REVOKE`](a-revoke-missed-a-view-that-was-given-away.md).
 
 **How to avoid it.** Give the view back to Tidemark's role.
 

@@ -10,6 +10,7 @@ Before that fix they opened. A move at any other time at which the replica has t
 **Cause.** A trusted extension belongs to the role that created it, but its objects belong to the bootstrap superuser. Only their owner may move them.
 
 **Why it is open.** Nothing was built. The role may drop the extension and create it in the new schema, but that takes with it whatever uses it, also users' own columns and views.
+Leaving it in the old schema was thought about too: a reader whose search path has only the new one would then compare `citext` as `text`.
 
 **How to avoid it.** Run the same `ALTER EXTENSION` on each server of the replica, as a superuser.
 

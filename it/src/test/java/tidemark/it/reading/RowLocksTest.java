@@ -114,6 +114,41 @@ class RowLocksTest {
 
   @SideBySide
   @Test
+  void aPlainRoleMakesAViewAgainThatWasGivenToASuperuser() {
+    try (Replication replication =
+        Replication.withoutSuperuser(TABLES, "GRANT SELECT ON items, days TO pg_checkpoint")) {
+      Database replica = replication.replica();
+      replication.assertSame();
+      replica.execute(
+          "GRANT SELECT (k) ON items TO pg_monitor",
+          "ALTER VIEW items OWNER TO postgres; ALTER VIEW days OWNER TO postgres");
+
+      replication.assertSameAfter("REVOKE SELECT ON items FROM pg_checkpoint");
+      assertThat(replica.rows("TABLE tidemark.not_carried")).isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; TABLE items")).isEqualTo("42501");
+      assertThat(refusal(replica, "SET ROLE pg_monitor; SELECT k FROM items")).isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_monitor; SELECT v FROM items")).isEqualTo("42501");
+
+      replication.assertSameAfter("ALTER TABLE days ADD note text", "UPDATE days SET note = 'a'");
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; SELECT note FROM days")).isEmpty();
+      assertRefusesRowLocks(replication, "items", "days", "today");
+
+      // One that something is built on cannot be dropped, so a revocation holds the site.
+      String role = replica.value("SELECT viewowner FROM pg_views WHERE viewname = 'days'");
+      replica.execute("ALTER VIEW days OWNER TO postgres; CREATE VIEW own AS TABLE days");
+      replication.source().execute("REVOKE SELECT ON days FROM pg_checkpoint");
+      replication.source().execute("UPDATE days SET note = 'b'");
+      String remedy = "ALTER VIEW public.days OWNER TO " + role;
+      eventually(() -> assertThat(replication.cluster().status().toString()).contains(remedy));
+      replication.awaitRows(replica, "SELECT note FROM days", "a");
+      replica.execute(remedy);
+      replication.assertSame();
+      assertThat(refusal(replica, "SET ROLE pg_checkpoint; TABLE days")).isEqualTo("42501");
+    }
+  }
+
+  @SideBySide
+  @Test
   void aPlainRoleThatCannotGiveItUpIsRefused() {
     try (Replication replication = Replication.withoutSuperuser(TABLES)) {
       Database replica = replication.replica();

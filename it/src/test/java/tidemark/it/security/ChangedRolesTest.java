@@ -182,6 +182,12 @@ class ChangedRolesTest {
   void anOwnerThatDropsOrGivesAwayOneTableStillReadsAPausedSite() {
     createRole("quinn", "");
     createRole("taker", "");
+    bank.migrate(
+        """
+        RESET ROLE; CREATE TABLE earlier (); CREATE TABLE midway (); CREATE TABLE afterwards ();
+        ALTER TABLE earlier OWNER TO taker; ALTER TABLE midway OWNER TO quinn; ALTER TABLE afterwards OWNER TO taker;
+        CREATE SCHEMA upstream; CREATE SCHEMA midstream AUTHORIZATION quinn; CREATE SCHEMA downstream
+        """);
     for (String table : new String[] {"first", "second", "third"}) {
       bank.migrate(
           LIMITED.formatted(table) + "; RESET ROLE; ALTER TABLE " + table + " OWNER TO quinn");
@@ -189,7 +195,10 @@ class ChangedRolesTest {
 
     finish(bank.replication().cluster().command("pause"), 0);
     try {
-      bank.source().execute("DROP TABLE first", "ALTER TABLE third OWNER TO taker");
+      bank.source()
+          .execute(
+              "DROP TABLE first, midway; DROP SCHEMA midstream",
+              "ALTER TABLE third OWNER TO taker");
       createRole("latecomer", "");
 
       assertThat(bank.as("quinn", "SELECT max(id) FROM first NATURAL JOIN second")).isEqualTo("2");

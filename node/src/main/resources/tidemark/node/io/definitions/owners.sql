@@ -1,5 +1,6 @@
 -- For each owner, ranges of OIDs in which all tables, or all schemas, are its own; see former-owners.sql. They cover what
--- may have changed hands last, and what each has held longest. "xid" is the transaction that last altered those.
+-- may have changed hands last, and what each has held longest. "xid" is the transaction that last altered those, and
+-- "size" their number.
 -- A new table changes nothing here: its row type was written by the same command as the type's dependency on it.
 WITH object AS (
   SELECT kind, id::int4, owner, next - ((next - version::text::int8) & 4294967295) AS xid, is_watched, is_altered
@@ -13,14 +14,15 @@ WITH object AS (
       SELECT 'SCHEMA', oid, nspowner, oid, xmin, true, true FROM pg_namespace) own(kind, id, owner, space, version, is_watched, is_altered),
     (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8) horizon(next)
   WHERE space IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|tidemark_[0-9a-f]+_[0-9]+)'))
-SELECT owner, jsonb_agg(jsonb_build_object('kind', kind, 'first', first, 'last', last, 'xid', xid) ORDER BY kind, first, last) AS owns
+SELECT owner,
+  jsonb_agg(jsonb_build_object('kind', kind, 'first', first, 'last', last, 'size', size, 'xid', xid) ORDER BY kind, first, last) AS owns
 FROM (
-    (SELECT owner, kind, min(id), max(id), xid
+    (SELECT owner, kind, min(id), max(id), max(place) - min(place) + 1, xid
      FROM (
-       SELECT *, row_number() OVER (PARTITION BY kind ORDER BY id) - row_number() OVER (PARTITION BY kind, owner ORDER BY id) AS run
-       FROM object) numbered
+       SELECT *, place - row_number() OVER (PARTITION BY kind, owner ORDER BY id) AS run
+       FROM (SELECT *, row_number() OVER (PARTITION BY kind ORDER BY id) AS place FROM object) placed) numbered
      WHERE is_watched AND is_altered GROUP BY kind, owner, run, xid ORDER BY xid DESC, 3 LIMIT 500)
     UNION
-    (SELECT DISTINCT ON (owner) owner, kind, id, id, xid FROM object WHERE is_watched ORDER BY owner, xid, kind, id)
-  ) range(owner, kind, first, last, xid)
+    (SELECT DISTINCT ON (owner) owner, kind, id, id, 1, xid FROM object WHERE is_watched ORDER BY owner, xid, kind, id)
+  ) range(owner, kind, first, last, size, xid)
 GROUP BY owner

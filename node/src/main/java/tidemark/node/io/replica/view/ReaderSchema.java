@@ -41,6 +41,7 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, "followed-rights.sql")
         + Sql.load(ReaderSchema.class, "early-grants.sql")
         + Sql.load(ReaderSchema.class, "open-placeholders.sql")
+        + Sql.load(ReaderSchema.class, "given-views.sql")
         + Sql.load(ReaderSchema.class, "catalog-readers.sql")
         + Sql.load(ReaderSchema.class, "followed-checks.sql")
         + Sql.load(ReaderSchema.class, "former-routines.sql")

@@ -1,6 +1,7 @@
 package tidemark.node.role.apply.write;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.apply.LockPool;
 import tidemark.core.controller.ChannelProblem;
@@ -20,9 +21,13 @@ public final class ReplicaBackends {
   /** Why a batch is slow. It is {@code blocked} if it waits for a lock. */
   public record Delay(ChannelProblem.Kind kind, String reason, boolean blocked) {}
 
+  /** How often a role that is no superuser looks for views that have been given away. */
+  private static final long OWNERS_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Session session;
   private final SchemaChangeBarriers barriers;
   private boolean ownsViews;
+  private long ownedNanos = System.nanoTime();
 
   public ReplicaBackends(Scope scope, Replica replica, SchemaChangeBarriers barriers)
       throws SQLException, CopyNotBuiltException {
@@ -88,6 +93,9 @@ public final class ReplicaBackends {
   public void ping() throws SQLException {
     DemotedRole role = new DemotedRole(session);
     role.requireNewerSession();
-    ownsViews = ownsViews || role.takeViewsBack();
+    if (!ownsViews || System.nanoTime() - ownedNanos > OWNERS_NANOS) {
+      ownsViews = role.takeViewsBack();
+      ownedNanos = System.nanoTime();
+    }
   }
 }

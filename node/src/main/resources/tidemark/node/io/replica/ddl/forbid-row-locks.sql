@@ -1,7 +1,8 @@
 -- The statements that take UPDATE on the storage away from the owners of Tidemark's views, if they have it. See
 -- forbid_row_locks() in install.sql.
 SELECT DISTINCT
-  CASE WHEN rolsuper
+  CASE WHEN rolsuper AND NOT current_setting('is_superuser')::bool THEN format('SELECT tidemark_data.refuse_given_view(%s)', v.oid)
+    WHEN rolsuper
     THEN format(
       'SELECT tidemark_data.make_views_role(); SELECT tidemark_data.on_view(%s, %L, %L)', v.oid, name,
       format('ALTER VIEW %s OWNER TO tidemark_views', name))

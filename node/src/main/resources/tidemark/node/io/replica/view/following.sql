@@ -116,6 +116,8 @@ BEGIN
           IF f.kind IN ('TABLE', 'SCHEMA') AND SQLSTATE IN ('XX000', '42P06') THEN
             -- A user has changed the same catalog row. No LSN may be published without its revocations.
             RAISE lock_not_available USING MESSAGE = SQLERRM;
+          ELSIF f.kind = 'TABLE' AND SQLSTATE = '57000' THEN
+            RAISE;
           END IF;
           UPDATE tidemark_data.followed SET problem = left(SQLERRM, 500) WHERE (object, kind) = (f.object, f.kind);
           IF is_last_try THEN

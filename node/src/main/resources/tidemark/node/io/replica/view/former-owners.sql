@@ -11,14 +11,17 @@ CREATE FUNCTION tidemark_data.find_former_owners() RETURNS void LANGUAGE plpgsql
 BEGIN
   WITH range AS MATERIALIZED (
     SELECT key AS owner, given.*
-    FROM tidemark_data.role_set, jsonb_each(owned), jsonb_to_recordset(value) given(kind text, first int4, last int4, xid int8)
+    FROM tidemark_data.role_set, jsonb_each(owned), jsonb_to_recordset(value) given(kind text, first int4, last int4, size int8, xid int8)
   ), former AS (
     SELECT role::name, owner::name AS heir
     FROM range r,
       LATERAL (
-        SELECT DISTINCT wanted ->> 'owner' FROM tidemark_data.followed f
-        WHERE object BETWEEN first AND last AND f.kind || '' = r.kind) here(role)
-    WHERE role <> owner
+        SELECT role, bool_or(object IN (first, last)), sum(count(*) FILTER (WHERE role = owner)) OVER ()
+        FROM (SELECT object, wanted ->> 'owner' FROM tidemark_data.followed f WHERE object BETWEEN first AND last AND f.kind || '' = r.kind)
+          inside(object, role)
+        GROUP BY role) here(role, has_an_end, owners_share)
+    -- If the range has no more than its owner has here, the others' objects in it have been dropped.
+    WHERE role <> owner AND (has_an_end OR owners_share < size)
     GROUP BY role, owner
     HAVING role::name IN (SELECT f.role FROM tidemark.former_owners f)
       OR max(xid) <= ALL (SELECT kept.xid FROM range kept WHERE kept.owner = role)

@@ -280,11 +280,12 @@ END $$;
 CREATE FUNCTION tidemark_data.follow_table(f tidemark_data.followed, lsn int8, is_last_try bool) RETURNS bool
   LANGUAGE plpgsql AS $$
 DECLARE
-  id oid := tidemark_data.present(f);
+  id oid := tidemark_data.make_again(tidemark_data.present(f));
   grants jsonb := tidemark_data.grants_for(f.wanted);
   failure text;
   digest text;
 BEGIN
+  PERFORM tidemark_data.require_grantable(id, f.granted, grants);
   PERFORM tidemark_data.change_grants(f.kind, id, f.granted, grants), tidemark_data.grant_formers(id);
   IF f.routine IS NOT NULL THEN
     IF f.made IS NULL THEN
