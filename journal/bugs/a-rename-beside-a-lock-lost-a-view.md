@@ -17,8 +17,10 @@ The view is made from its last text, in a transaction that gives those their for
 and those were taken for the former ones. Now only an exact reading gives former names.
 To fall back on the last exact one would drop what the later ones saw of commands that fire no trigger. So the reports are replayed on both, and only the former names are taken from the earlier.
 
+A second test found that a new overload of a routine's former name could take the view's call, again with exit code 0. Beside any such overload, the view now counts as not printed.
+
 **Cost.** While tables stay locked through changes of definitions, a copy keeps up to seven more readings.
 
 **Limits.** With the eighth reading in a row that passes over a lock, the exact one is gone. The view's owner does the renaming, so it must own the object, and may create in its schema. Readers of the replica lack the view until the next reading. Other renames [are still open](ddl-that-cannot-be-printed-holds-back-the-grants.md).
 
-**Test.** `LastRevokeTest.soAreRenamesUnderAViewWithALockedTable` and `andThoseOfRoutinesAndTypesAlsoOnceAReadingHasPassedOverTheView`, `ReportedDefinitionsTest.printingWaitsForNoLockAndKeepsNone` and `renamesAreNotUndoneFromAReadingThatPassedOverTheView`
+**Test.** `LastRevokeTest.soAreRenamesUnderAViewWithALockedTable` and `andThoseOfRoutinesAndTypesAlsoOnceAReadingHasPassedOverTheView`, `ReportedDefinitionsTest.printingWaitsForNoLockAndKeepsNone`, `aRenameIsNotUndoneBesideAnOverloadThatCouldMatchBetter` and `renamesAreNotUndoneFromAReadingThatPassedOverTheView`

@@ -6,7 +6,7 @@ Open. Lost data.
 
 **How it showed.** A function is moved to another schema while a table of a view that calls it is locked exclusively, and the source is lost before that lock ends. `promote --source-lost` says that the definitions are out of date,
 lists the view as left out, exits with 1, and gives no grants until it is run again with `--accept-old-grants`. It says and withholds the same if the source is lost before the next reading, at most 5 s after:
-- any other rename under such a view that [is not undone](a-rename-beside-a-lock-lost-a-view.md): of a schema or a label, of another owner's object, or under a policy or a routine's parsed body;
+- any other rename under such a view that [is not undone](a-rename-beside-a-lock-lost-a-view.md): of a schema or a label, of another owner's object, of an overloaded routine, or under a policy or a routine's parsed body;
 - `ALTER EXTENSION`;
 - a `COMMENT` or change of owner on an object whose table is locked exclusively, or a `GRANT` there in an old snapshot ([others are fixed](a-revoke-beside-a-lock-was-not-reported.md));
 - a rename beside another transaction's DDL, or DDL in a snapshot that has missed other DDL on the same object;

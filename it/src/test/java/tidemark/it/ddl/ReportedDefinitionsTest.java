@@ -172,6 +172,28 @@ class ReportedDefinitionsTest {
     }
   }
 
+  @Test
+  void aRenameIsNotUndoneBesideAnOverloadThatCouldMatchBetter() throws SQLException {
+    String schema =
+        """
+        ; CREATE FUNCTION fee(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 2';
+        CREATE VIEW fees AS SELECT fee(1) FROM other
+        """;
+    try (WatchedSource source = WatchedSource.on(server, TABLES + schema)) {
+      Follower follower = new Follower(source);
+      try (OpenTransaction unused = OpenTransaction.on(source.database(), "BEGIN; LOCK other")) {
+        source.execute("ALTER FUNCTION fee RENAME TO former_fee");
+        follower.takeReports();
+        assertThat(follower.replay().hasAllDdl(List.of())).isTrue();
+
+        source.execute("CREATE FUNCTION fee(int) RETURNS int RETURN 5");
+        follower.takeReports();
+        assertThat(follower.replay().hasAllDdl(List.of())).isFalse();
+        assertThat(follower.replay().body()).doesNotContain("CREATE VIEW public.fees");
+      }
+    }
+  }
+
   /** From 18 on, a grant on the locked table itself waits for the lock. */
   @Test
   void privilegesOnWhatIsLockedAreReported() throws SQLException {

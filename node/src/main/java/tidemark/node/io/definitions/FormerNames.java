@@ -78,14 +78,14 @@ final class FormerNames {
     former.putIfAbsent(object, before);
   }
 
-  /** The statements that make the view. Empty if an object is gone, or in another schema. */
+  /** The statements that make the view. Empty if an object is gone, has moved, or has an overload. */
   Optional<String> script(Map<Integer, Named> present) {
     Renames renames = new Renames();
     Map<Namespace, Map<Integer, String>> wantedByNamespace = new TreeMap<>(Namespace.ORDER);
     for (Map.Entry<Integer, Named> each : former.entrySet()) {
       Named then = each.getValue();
       Named now = present.get(each.getKey());
-      if (now == null || !now.schema().equals(then.schema())) {
+      if (now == null || !now.schema().equals(then.schema()) || hasOverload(then, now, present)) {
         return Optional.empty();
       }
       String table = now.namespace().alter(now.name());
@@ -110,6 +110,19 @@ final class FormerNames {
               members, wanted, (from, to) -> namespace.alter(from) + " RENAME TO " + Sql.name(to));
         });
     return Optional.of(renames.around(creation));
+  }
+
+  /** Another routine of the former name may be new, and match the view's call better. */
+  private boolean hasOverload(Named then, Named now, Map<Integer, Named> present) {
+    return present.entrySet().stream()
+        .filter(other -> !former.containsKey(other.getKey()))
+        .map(Map.Entry::getValue)
+        .anyMatch(
+            other ->
+                other.kind() == then.kind()
+                    && other.schema().equals(then.schema())
+                    && other.name().equals(then.name())
+                    && !other.arguments().equals(now.arguments()));
   }
 
   /** Renames, and those that undo them. */
