@@ -13,6 +13,10 @@ import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.Source;
 
 /** The slot shows as inactive while the physical decoder is at work. */
 class DroppedSlotTest {
@@ -59,6 +63,30 @@ class DroppedSlotTest {
         replication.assertSame();
         assertThat(source.rows("SELECT slot_name" + SLOTS))
             .noneMatch(it -> it.endsWith("_spare_0"));
+      }
+    }
+  }
+
+  @Test
+  void norDoesOneDuringTheInitialSync() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(Sources.TABLE);
+    Source read =
+        Source.of(
+            ConfigFile.defaults(
+                DatabaseUri.parse(source.uri()), DatabaseUri.parse("postgresql://nowhere")));
+    try (Scope scope = new Scope()) {
+      Source.Snapshot snapshot = read.snapshot(scope, "d0123456789a", 1);
+      for (int run = 0; run < 2; run++) {
+        assertThat(runJob(source)).hasSize(1);
+        eventually(
+            () ->
+                assertThat(
+                        source.rows(
+                            "SELECT confirmed_flush_lsn"
+                                + SLOTS
+                                + " AND NOT temporary AND NOT active"))
+                    .containsExactly(snapshot.lsn().toString()));
       }
     }
   }

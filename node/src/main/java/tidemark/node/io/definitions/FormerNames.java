@@ -78,7 +78,9 @@ final class FormerNames {
     former.putIfAbsent(object, before);
   }
 
-  /** The statements that make the view. Empty if an object is gone, has moved, or has an overload. */
+  /**
+   * The statements that make the view. Empty if an object is gone, has moved, or has an overload.
+   */
   Optional<String> script(Map<Integer, Named> present) {
     Renames renames = new Renames();
     Map<Namespace, Map<Integer, String>> wantedByNamespace = new TreeMap<>(Namespace.ORDER);

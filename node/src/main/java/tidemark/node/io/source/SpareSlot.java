@@ -3,6 +3,7 @@ package tidemark.node.io.source;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.handover.SlotAdvancePace;
@@ -46,25 +47,40 @@ public final class SpareSlot {
       SELECT slot_name FROM pg_replication_slots
       WHERE starts_with(slot_name, ?) AND database = current_database() AND confirmed_flush_lsn IS NOT NULL
         AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)
+        AND (SELECT count(*) FROM pg_replication_slots) < current_setting('max_replication_slots')::int
       ORDER BY confirmed_flush_lsn DESC LIMIT 1""";
 
+  /** Gives a session on the source. */
+  @FunctionalInterface
+  public interface Opener {
+    Session open(Scope scope, String purpose) throws SQLException;
+  }
+
   private final Scope scope;
-  private final SlotAccess access;
+  private final String slot;
+  private final Opener opener;
+  private BooleanSupplier mayRestore;
   private Scope connection = new Scope();
   private Optional<Session> session = Optional.empty();
   private boolean isCopied;
 
-  private SpareSlot(Scope scope, SlotAccess access) {
+  private SpareSlot(Scope scope, String slot, Opener opener, BooleanSupplier mayRestore) {
     this.scope = scope;
-    this.access = access;
+    this.slot = slot;
+    this.opener = opener;
+    this.mayRestore = mayRestore;
   }
 
   /**
    * Keeps a copy until the scope ends, whenever the source has a slot and a connection to spare. If
    * it has them now, the copy exists on return.
+   *
+   * @param mayRestore whether nothing counts on the slot's position, so that it can be made again
+   *     at once. That may be at an earlier one.
    */
-  public static void keep(Scope scope, SlotAccess access) {
-    SpareSlot spare = new SpareSlot(scope, access);
+  public static SpareSlot keep(
+      Scope scope, String slot, Opener opener, BooleanSupplier mayRestore) {
+    SpareSlot spare = new SpareSlot(scope, slot, opener, mayRestore);
     Duration first = spare.update();
     scope.spawn(
         "spare slot",
@@ -73,16 +89,32 @@ public final class SpareSlot {
             Thread.sleep(pause.toMillis());
           }
         });
+    return spare;
+  }
+
+  /**
+   * Comes before a walsender takes the slot. That ends the slot's holder, which must not be the
+   * session that is just making it.
+   */
+  public synchronized void stopRestoring() {
+    mayRestore = () -> false;
+  }
+
+  private synchronized void restoreIfAllowed(Session holder) throws SQLException {
+    if (mayRestore.getAsBoolean()) {
+      restore(holder, slot);
+    }
   }
 
   /** Returns the pause before the next time. */
   private Duration update() {
     try {
       Session holder = session.isPresent() ? session.get() : connect();
-      String name = SourceObjects.sparePrefix(access.slot()) + holder.backendPid();
-      isCopied = isCopied || holder.queryBoolean(COPY, name, access.slot());
+      String name = SourceObjects.sparePrefix(slot) + holder.backendPid();
+      isCopied = isCopied || holder.queryBoolean(COPY, name, slot);
+      restoreIfAllowed(holder);
       long began = System.nanoTime();
-      holder.call(FOLLOW, name, access.slot());
+      holder.call(FOLLOW, name, slot);
       return SlotAdvancePace.pauseAfter(Duration.ofNanos(System.nanoTime() - began));
     } catch (SQLException e) {
       LOG.debug("there is no spare copy of the slot: {}", Database.firstLine(e));
@@ -96,7 +128,7 @@ public final class SpareSlot {
 
   private Session connect() throws SQLException {
     connection = scope.own(new Scope());
-    Session opened = access.open(connection, "spare slot");
+    Session opened = opener.open(connection, "spare slot");
     opened.execute(SETTINGS);
     session = Optional.of(opened.withNetworkTimeout(SlotAdvancePace.LONGEST_ADVANCE));
     return opened;
