@@ -40,5 +40,5 @@ Other commits were 0.1 to 0.2 s late before that commit.
 ## What went wrong
 At first the 600,000 savepoints had not arrived after four minutes on 15. Before 17, PostgreSQL spills the largest *sub*transaction, here one row, and searches all of them to find it. Streaming had taken the whole transaction at once.
 
-A limit of 1 GB for every walsender ended that too, but would let any large batch take that much of a small source's memory. So `DecodingMemory` raises it only when `pg_stat_replication_slots` shows many small spills.
+A limit of 1 GB for every walsender ended that too, but would let any large batch take that much of a small source's memory. So `DecodingMemory` raises it only when `pg_stat_replication_slots` shows some 10,000 savepoints of up to 32 kB. A first limit of 4 kB left 100,000 savepoints of 5 kB stalled, as an independent test found.
 The walsender is replaced for that, and again when the transaction has ended. `SilentRollbackTest.veryManySavepointsGetMemoryUntilTheirCommit` shows the first.

@@ -120,7 +120,7 @@ class SilentRollbackTest {
         pass(replication);
         pass(replication); // Capture has now seen what this walsender had spilled before.
         String first = source.value(walsender);
-        open.execute("BEGIN; " + savepoints.formatted(10_000));
+        open.execute("BEGIN; " + savepoints.formatted(12_000));
         eventually(() -> assertThat(source.value(walsender)).isNotIn(first, null, ""));
         pass(replication);
         String before = source.value(spilled);

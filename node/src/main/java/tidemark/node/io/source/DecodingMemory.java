@@ -9,18 +9,21 @@ import tidemark.node.base.postgres.Session;
 
 /**
  * Raises {@code logical_decoding_work_mem} while a transaction has very many savepoints. Before 17,
- * PostgreSQL spills them one by one, and searches all of them each time. It keeps more than their
- * rows for each savepoint in any case, so the source's need for memory grows little.
+ * PostgreSQL spills them one by one, and searches all of them each time.
  */
 final class DecodingMemory {
   private static final Logger LOG = LoggerFactory.getLogger(DecodingMemory.class);
   private static final int MOST_KILOBYTES = 1 << 20;
   private static final int GROWTH = 4;
 
-  /** So many spilled subtransactions, which are this small on average, call for more. */
-  private static final int MANY = 200;
+  /** So many spilled subtransactions show how large they are. */
+  private static final int SAMPLE = 200;
 
-  private static final int SMALL_BYTES = 4 << 10;
+  /** Of larger ones, too few would fit in any case. */
+  private static final int SMALL_BYTES = 32 << 10;
+
+  /** A search of fewer takes little time. */
+  private static final int MANY = 10_000;
 
   private static final String SPILLS =
       """
@@ -71,11 +74,14 @@ final class DecodingMemory {
     }
     Spills before = earlier.filter(then -> then.pid() == now.pid()).orElse(now);
     long spilled = now.transactions() - before.transactions();
-    boolean areSmall = now.bytes() - before.bytes() <= spilled * SMALL_BYTES;
-    earlier = Optional.of(areSmall && spilled < MANY ? before : now);
+    long bytes = now.bytes() - before.bytes();
+    boolean areSmall = bytes <= spilled * SMALL_BYTES;
+    earlier = Optional.of(areSmall ? before : now);
     int present = Math.max(kilobytes, now.usualKilobytes());
+    long inMemory = bytes > 0 ? present * 1024L * spilled / bytes : 0;
+    boolean areMany = areSmall && spilled >= SAMPLE && inMemory + spilled >= MANY;
     boolean isBeingReplaced = atLastRaise.filter(then -> then.pid() == now.pid()).isPresent();
-    if (areSmall && spilled >= MANY && present < MOST_KILOBYTES && !isBeingReplaced) {
+    if (areMany && present < MOST_KILOBYTES && !isBeingReplaced) {
       atLastRaise = Optional.of(now);
       kilobytes = Math.min(GROWTH * present, MOST_KILOBYTES);
       LOG.info(
