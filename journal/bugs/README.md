@@ -1041,6 +1041,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [`resync` said "Done" while a site lacked the new rows](resync-said-done-while-a-site-lacked-the-new-rows.md) |
 | Status | [`resync` said "Done." while a second site refused the table](resync-was-done-though-a-site-lacked-the-table.md) |
 | Status | [`resync` waited for ever for a table that needed an operator](resync-waited-for-a-table-that-needed-an-operator.md) |
+| Status | [`tidemark.as_of` refused the LSN that `consistent_lsn()` gave, after a switchover with an offset](as-of-refused-an-lsn-with-its-offset.md) |
 | Status | [`verify` called a sound index damaged, or failed on it](verify-blamed-a-sound-index.md) |
 | Status | [`verify` doubted a head that had been made anew](verify-doubted-a-head-that-was-made-anew.md) |
 | Status | [`verify` exited with 1 beside two similar indexes, or one with a function](verify-could-not-read-an-index-beside-a-similar-one.md) |

@@ -10,7 +10,7 @@ Fixed. Lost data.
 
 **Fix.** The function refuses with 55000, and names the table. It goes by two sequences, which no snapshot hides (`owed-resyncs.sql`).
 Capture keeps one closed table in `resyncing`, and takes it out just before it reopens that. For the time until capture has read a commit, the triggers put the new file into `lost_rows` after `CREATE TABLE AS`, a rewrite or a first primary key, if the table has rows.
-A rollback or a drop takes that file away, so the note then means nothing. Capture corrects both every second. A table that needs an operator and was never replicated is not counted.
+A rollback or a drop takes that file away, so the note then means nothing. A transaction also lists its own such tables in a setting: an independent test had got past the first version, by dropping the one table that the note named. Capture corrects both notes every second. A table that needs an operator and was never replicated is not counted.
 [Some cut-offs still get past it](a-cutoff-in-a-transaction-lacks-a-table-in-its-resync.md).
 
 **What was considered, and not built.** Keeping the table: logical decoding sends no row of `CREATE TABLE AS`, since the table cannot be published before it exists. The function would have to write the rows into the WAL, and a later snapshot cannot show what was deleted meanwhile.

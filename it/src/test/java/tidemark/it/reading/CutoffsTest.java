@@ -254,6 +254,8 @@ class CutoffsTest {
           List.of(
               "CREATE TABLE closing AS TABLE loans; ALTER TABLE closing ADD PRIMARY KEY (id)",
               "SELECT * INTO closing FROM loans",
+              "CREATE TABLE work AS TABLE loans; CREATE TABLE closing AS TABLE work; DROP TABLE work",
+              "CREATE UNLOGGED TABLE closing AS TABLE loans; ALTER TABLE closing SET LOGGED",
               "ALTER TABLE log ADD PRIMARY KEY (id)",
               "ALTER TABLE log ADD n float8 DEFAULT random()",
               rewrite)) {
@@ -292,6 +294,11 @@ class CutoffsTest {
       replication.catchUp();
       try (Connection reader = replication.replica().connect()) {
         assertThat(answer(reader, asOf("eod") + "TABLE loans")).isEqualTo("3");
+        // As after a switchover to a server whose WAL is far behind.
+        answer(reader, "BEGIN; UPDATE tidemark.lsn_offset SET bytes = 1::int8 << 56");
+        String withOffset = answer(reader, asOf("eod"));
+        assertThat(withOffset).startsWith("1000000/");
+        assertThat(answer(reader, asOf(withOffset) + "TABLE loans")).isEqualTo("3");
       }
     }
   }

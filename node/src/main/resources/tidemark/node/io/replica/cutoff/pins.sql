@@ -10,8 +10,16 @@ FROM (
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database())) held(pid, pinned)
 WHERE pinned BETWEEN 1 AND (SELECT max(lsn) FROM tidemark.consistent) OFFSET 0;
 
-CREATE FUNCTION tidemark_data.lsn_of_pin(name text) RETURNS int8 LANGUAGE sql IMMUTABLE PARALLEL SAFE
-  RETURN CASE WHEN name COLLATE "C" ~ '^[0-9A-F]{1,7}/[0-9A-F]{1,8}$' THEN name::pg_lsn - '0/0' END;
+-- The name may have the offset that tidemark.consistent_lsn() adds; see LsnEra.
+CREATE FUNCTION tidemark_data.lsn_of_pin(name text) RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+DECLARE
+  lsn int8 := CASE WHEN name COLLATE "C" ~ '^[0-9A-F]{1,7}/[0-9A-F]{1,8}$' THEN name::pg_lsn - '0/0' END;
+BEGIN
+  IF lsn >> 56 > 0 THEN
+    RETURN coalesce((SELECT lsn - bytes FROM tidemark.lsn_offset WHERE bytes >> 56 = lsn >> 56), lsn);
+  END IF;
+  RETURN lsn;
+END $$;
 
 CREATE FUNCTION tidemark.unpin() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -38,6 +38,13 @@ END $body$;
 -- For a trigger whose command has left the relation $1 with rows that the WAL does not show: a table, or its new key.
 CREATE FUNCTION {name}.note_lost_rows(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
+  -- The note has room for one, so the transaction also keeps a list of its own.
+  PERFORM set_config(
+    '{name}.lost_tables',
+    concat_ws(
+      ',', nullif(current_setting('{name}.lost_tables', true), ''),
+      coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = $1 LIMIT 1), $1)),
+    true);
   IF ({name}.table_with_lost_rows()).id IS NULL THEN
     PERFORM {name}.swap_note('lost_rows', pg_relation_filenode($1));
   END IF;
@@ -58,7 +65,10 @@ END $body$;
 CREATE FUNCTION {name}.require_whole_cutoff(text) RETURNS void
   LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
-  lacking regclass := coalesce(({name}.table_with_lost_rows()).id, {name}.swap_note('resyncing', NULL), 0);
+  lacking regclass := coalesce(
+    (SELECT oid FROM pg_class c
+     WHERE oid = ANY (string_to_array(current_setting('{name}.lost_tables', true), ',')::oid[]) AND {kind} = 'TABLE' LIMIT 1),
+    ({name}.table_with_lost_rows()).id, {name}.swap_note('resyncing', NULL), 0);
 BEGIN
   IF pg_relation_filenode(lacking) IS NOT NULL AND {name}.is_selected(lacking) AND {is_installed} THEN
     RAISE 'cut-off "%" would lack table %', $1, lacking USING ERRCODE = '55000',
