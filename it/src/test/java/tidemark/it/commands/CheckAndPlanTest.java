@@ -32,7 +32,7 @@ class CheckAndPlanTest {
         UNION ALL SELECT oid::regproc::text FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT evtname FROM pg_event_trigger
         UNION ALL SELECT pubname || ' ' || tablename FROM pg_publication_tables
-        UNION ALL SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND slot_name !~ '_spare_') found(name)
+        UNION ALL SELECT slot_name FROM pg_replication_slots WHERE database = current_database()) found(name)
       ORDER BY 1
       """;
 
@@ -158,8 +158,15 @@ class CheckAndPlanTest {
   private static void assertPredicted(JsonNode script, Database trial, Database real) {
     trial.execute(script.get("sql").asText().split("(?=SELECT pg_create_logical)"));
     // On a busy server a first start has a backlog, whose decoders hold temporary slots for a
-    // while.
-    eventually(() -> assertThat(trial.rows(OBJECTS)).isNotEmpty().isEqualTo(real.rows(OBJECTS)));
+    // while. The slot's spare copy is temporary too, but stays.
+    eventually(
+        () ->
+            assertThat(trial.rows(OBJECTS))
+                .isNotEmpty()
+                .isEqualTo(
+                    real.rows(OBJECTS).stream()
+                        .filter(name -> !name.endsWith("_second_spare_"))
+                        .toList()));
     trial.execute(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
             + " WHERE database = current_database()");

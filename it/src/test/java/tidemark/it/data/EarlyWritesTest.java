@@ -69,6 +69,7 @@ class EarlyWritesTest {
 
   private static LocalCluster.Builder planned(LocalCluster.Builder cluster) {
     return cluster
+        .set("decoding", "auto")
         .channels(4)
         .plan(Map.of("public.big", "0-3", "public.log", "0"))
         .set("apply.retention", "3s");

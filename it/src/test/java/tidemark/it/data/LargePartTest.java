@@ -81,7 +81,11 @@ class LargePartTest {
           Replication.between(
               source,
               Servers.newDatabase(),
-              cluster -> cluster.channels(8).plan(Map.of("public.scans", "0-7")))) {
+              cluster ->
+                  cluster
+                      .set("decoding", "auto")
+                      .channels(8)
+                      .plan(Map.of("public.scans", "0-7")))) {
         Database replica = replication.replica();
         replication.catchUp();
         try (OpenTransaction load =

@@ -58,7 +58,9 @@ class SelectionChangeTest {
     source.execute(
         "CREATE TABLE stays (k int PRIMARY KEY); CREATE TABLE goes (k int PRIMARY KEY, note text)",
         "CREATE SCHEMA staging; CREATE TABLE staging.lines (k int PRIMARY KEY)");
-    try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+    try (Replication replication =
+        Replication.between(
+            source, Servers.newDatabase(), cluster -> cluster.set("decoding", "auto"))) {
       replication.catchUp();
       Database replica = replication.replica();
       try (OpenTransaction batch =
