@@ -66,7 +66,7 @@ final class RowStatements {
         : value;
   }
 
-  /** Large enough to be streamed before its commit, and yet it leaves the table small. */
+  /** Large enough for a walsender to spill it, and yet it leaves the table small. */
   private String insertManyAndDeleteMost() {
     Table table = fragments.table();
     return "%s; DELETE FROM %s r WHERE %s > 15"

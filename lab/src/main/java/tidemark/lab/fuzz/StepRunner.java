@@ -118,7 +118,7 @@ final class StepRunner implements AutoCloseable {
     settings.put("allow_in_place_tablespaces", "on");
     settings.put("wal_writer_delay", "10ms");
     settings.put("max_prepared_transactions", "10");
-    // The minimum, so that a transaction of a thousand rows is streamed.
+    // The minimum, so that a transaction of a thousand rows is spilled.
     settings.put("logical_decoding_work_mem", "64kB");
     sourceServer = Postgres.start(Postgres.Version.valueOf(versionsAndShards[0]), settings);
     source = sourceServer.createDatabase("source");
