@@ -12,6 +12,7 @@ Fixed. Security.
 A look that has scanned the catalogs reads that again. Where a server's definitions give one of those to another role, that role and its members get 40001 until the two agree (`former-owners.sql`).
 A role that keeps something from before the change is not refused: that was `ALTER ... OWNER TO`, which comes with its commit. Nor is a member of the new owner.
 At first a table that was dropped between two of another owner's passed for that one's, and a paused site refused its owner, as an independent test found. So each range has its size.
+That test also gave a table back after a `REASSIGN OWNED` in a savepoint, and its lower transaction number passed for an earlier commit. So what counts is when the server first heard of each.
 Capture remembers nothing, so this also covers what happened while it was down.
 
 **What was designed, and not built.**
@@ -21,7 +22,7 @@ Capture remembers nothing, so this also covers what happened while it was down.
 - Publishing nothing until the next reading. A source that is lost then would keep commits from readers for good.
 - A barrier from the physical decoder, which leaves logical decoding as it is.
 
-**Cost.** The former owner gets 40001 for up to 6 s. On a site that lags or is paused it gets that early, and so does a role that gives its last table away by `ALTER TABLE`.
+**Cost.** The former owner gets 40001 for up to 6 s. On a site that lags or is paused it gets that early, and so does a role that gives its oldest table away by `ALTER TABLE`.
 Each look after DDL joins `pg_class`, `pg_type` and `pg_depend` once more, and a rename or a change of a schema writes the roles to ZooKeeper. None of that was measured.
 The ranges are the 500 latest. A role that owned only views and routines is not refused: those go on with its own rights until the reading.
 

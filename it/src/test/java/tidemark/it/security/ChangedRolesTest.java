@@ -131,7 +131,8 @@ class ChangedRolesTest {
 
     try (OpenTransaction late = keepReadingsAway()) {
       bank.migrate(
-          "RESET ROLE; REASSIGN OWNED BY olga TO successor; ALTER TABLE drafts OWNER TO olga");
+          "RESET ROLE; DO 'BEGIN REASSIGN OWNED BY olga TO successor; EXCEPTION WHEN undefined_object THEN END';"
+              + " ALTER TABLE drafts OWNER TO olga");
       bank.migrate("RESET ROLE; INSERT INTO mortgages VALUES (3)");
 
       assertThat(atOnce("olga", "SELECT max(id) FROM mortgages")).isIn("1", "40001");

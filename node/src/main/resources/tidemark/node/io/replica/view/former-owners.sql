@@ -5,13 +5,30 @@
 -- "heir" has some of its objects now. It is null while all that is known is that the name has passed to another role.
 CREATE TABLE tidemark.former_owners (role name NOT NULL, heir name) WITH (vacuum_truncate = off);
 
+-- Gives each range the time at which its transaction was first "seen" here. That tells which of two committed earlier, as
+-- their numbers do not: a savepoint's is higher than that of what its transaction does afterwards.
+CREATE FUNCTION tidemark_data.store_owners(roles jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  seen jsonb := (
+    SELECT jsonb_object_agg(range ->> 'xid', range -> 'seen') FROM tidemark_data.role_set, jsonb_each(owned), jsonb_array_elements(value) range);
+  given jsonb;
+BEGIN
+  SELECT coalesce(jsonb_object_agg(name, ranges), jsonb_build_object()) INTO given
+  FROM jsonb_to_recordset(roles) each(name text, owns jsonb),
+    LATERAL (
+      SELECT jsonb_agg(range || jsonb_build_object('seen', coalesce(seen -> (range ->> 'xid'), to_jsonb(extract(epoch FROM now())))))
+      FROM jsonb_array_elements(owns) range) dated(ranges)
+  WHERE owns IS NOT NULL;
+  UPDATE tidemark_data.role_set SET owned = given, state = CASE state WHEN 'followed' THEN 'due' ELSE state END WHERE owned <> given;
+END $$;
+
 -- A role that still has something from before a change has not lost all in it. That was ALTER ... OWNER TO, which comes with
 -- its commit.
 CREATE FUNCTION tidemark_data.find_former_owners() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   WITH range AS MATERIALIZED (
     SELECT key AS owner, given.*
-    FROM tidemark_data.role_set, jsonb_each(owned), jsonb_to_recordset(value) given(kind text, first int4, last int4, size int8, xid int8)
+    FROM tidemark_data.role_set, jsonb_each(owned), jsonb_to_recordset(value) given(kind text, first int4, last int4, size int8, xid int8, seen numeric)
   ), former AS (
     SELECT role::name, owner::name AS heir
     FROM range r,
@@ -24,7 +41,7 @@ BEGIN
     WHERE role <> owner AND (has_an_end OR owners_share < size)
     GROUP BY role, owner
     HAVING role::name IN (SELECT f.role FROM tidemark.former_owners f)
-      OR max(xid) <= ALL (SELECT kept.xid FROM range kept WHERE kept.owner = role)
+      OR max(seen) <= ALL (SELECT kept.seen FROM range kept WHERE kept.owner = role)
   ), gone AS (DELETE FROM tidemark.former_owners WHERE heir IS NULL OR (role, heir) NOT IN (TABLE former))
   INSERT INTO tidemark.former_owners TABLE former EXCEPT TABLE tidemark.former_owners;
 END $$;

@@ -20,7 +20,7 @@ RETURN 'tidemark_as_' || left(regexp_replace(source_role, '[^a-z0-9_]', '', 'g')
   || left(encode(sha256(convert_to(source_role, getdatabaseencoding())), 'hex'), 24);
 
 -- One row: which RoleSet that is. Changed roles are 'stored', then what goes by them is 'due', and then they are 'followed'.
--- "owned" has, by role, the ranges of owners.sql.
+-- "owned" has, by role, the ranges of owners.sql; see store_owners().
 CREATE TABLE tidemark_data.role_set AS SELECT 0::int8 AS queues, 0::int8 AS version, 'followed'::text AS state, jsonb_build_object() AS owned;
 
 -- Takes the rows of roles.sql, or those that a copy has stored. Of the roles that are gone it keeps all that this server
@@ -35,11 +35,7 @@ BEGIN
     RETURN;
   END IF;
   UPDATE tidemark_data.role_set SET queues = of_queues, version = new_version WHERE (queues, version) <> (of_queues, new_version);
-  UPDATE tidemark_data.role_set SET owned = given, state = CASE state WHEN 'followed' THEN 'due' ELSE state END
-  FROM (
-    SELECT coalesce(jsonb_object_agg(name, owns), jsonb_build_object()) FROM jsonb_to_recordset(roles) each(name text, owns jsonb)
-    WHERE owns IS NOT NULL) present(given)
-  WHERE owned <> given AND roles <> '[]';
+  PERFORM tidemark_data.store_owners(roles) WHERE roles <> '[]';
   INSERT INTO tidemark.former_owners
   SELECT name FROM tidemark.source_roles known JOIN jsonb_populate_recordset(NULL::tidemark.source_roles, roles) given USING (name, server_started)
   WHERE known.id <> given.id AND known.gone_at IS NULL AND given.gone_at IS NULL
