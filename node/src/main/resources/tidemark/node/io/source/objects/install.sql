@@ -265,7 +265,7 @@ END $body$;
 -- A SECURITY DEFINER function cannot tell who was the current user. This one's trigger fires just before the next one's,
 -- and so overwrites whatever a user has put into the setting. It has the user's rights, and any function may be denied to those.
 CREATE FUNCTION {name}.note_caller() RETURNS event_trigger LANGUAGE plpgsql
-  SET search_path = pg_catalog, pg_temp SET exit_on_error = off AS $body$
+  SET search_path = pg_catalog, pg_temp SET client_min_messages = error SET exit_on_error = off AS $body$
 BEGIN
   EXECUTE format('SET LOCAL {name}.caller = %L', current_user);
 EXCEPTION WHEN insufficient_privilege THEN
