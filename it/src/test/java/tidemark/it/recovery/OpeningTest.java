@@ -95,7 +95,8 @@ class OpeningTest {
   void theSourcesReadersCanRetryDuringASyncAndBeforeANewTablesCommit() throws SQLException {
     String ledger =
         """
-        CREATE SCHEMA %1$s; CREATE TABLE %1$s.ledger AS SELECT 1 AS n; CREATE TABLE %1$s.secret AS SELECT 1 AS n;
+        CREATE SCHEMA %1$s; CREATE TABLE %1$s.ledger (n int); CREATE TABLE %1$s.secret (n int);
+        INSERT INTO %1$s.ledger VALUES (1); INSERT INTO %1$s.secret VALUES (1);
         GRANT USAGE ON SCHEMA %1$s TO auditors; GRANT SELECT ON %1$s.ledger, %1$s.secret TO auditors;
         REVOKE SELECT ON %1$s.secret FROM auditors
         """;
