@@ -38,7 +38,7 @@ Of the ten promises that its last check broke, 21 and 82 were tried here, 12, 22
 ## What was run
 | Run | Commit | Outcome |
 |---|---|---|
-| All tests, on a busy machine | `e6a2e3af` | Four causes of failures. Three came from fixes: a grant that a list lacked, two tests with one table, and a trigger that sent its plan to the client. The fourth was a race in `OpeningTest` |
+| All tests, on a busy machine | `e6a2e3af` | Five causes of failures. Four came from fixes: a grant that a list lacked, two tests with one table, a trigger that sent its plan to the client, and a refusal that could not be accepted. The fifth was a race in `OpeningTest` |
 | A record of a cluster, checked independently | `06bcb290` | 35,302 reads on 16 and 18, under half-cut and delayed links, full, old and empty disks, and a restored source. None was wrong. No time was judged |
 | [The promise check](../docs/promises.md), run independently with its own limits | `47c6d030` | 52,901 reads under 72 faults, none wrong. It broke 13 promises about errors, times and the status. Three causes are fixed |
 | Interleaved large transactions, savepoints and DDL, checked independently | `47c6d030` | 7,184 answers under 143 faults, with both decoders. None was wrong |

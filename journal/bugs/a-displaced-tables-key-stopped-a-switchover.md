@@ -8,6 +8,6 @@ Fixed. Stop.
 
 **Cause.** A renamed table's indexes keep their names, and the checks before the fence did not look at the names of the source's indexes.
 
-**Fix.** They do, for any index or table of the replica's own, and refuse before the source is stopped.
+**Fix.** They do, for any index or table of the replica's own, and refuse before the source is stopped. At first that refusal could not be accepted, as the missing index could before; an older test showed it.
 
 **Test.** `NamesakesTest.theKeyOfADisplacedTableIsRefusedBeforeTheFence`.

@@ -61,7 +61,6 @@ record PreFenceChecks(ReachableServers.Best best) {
     problems.addAll(taken);
     ConversionCheck check = new ConversionCheck(best.primary().session(), tables);
     problems.addAll(check.contestedNames());
-    problems.addAll(check.takenNamesOfIndexes());
     problems.addAll(check.unjoinableChildren());
     // Trying the partitions would use those names.
     for (SiteServer shard : taken.isEmpty() ? best.shards() : List.<SiteServer>of()) {
@@ -73,6 +72,7 @@ record PreFenceChecks(ReachableServers.Best best) {
     }
     Map<String, String> omissions =
         tables.lastingOmissions(stored.outline(), config.selection()::selects);
+    omissions.putAll(check.indexesWithTakenNames());
     omissions.putAll(ConversionPlanner.imitations(best.primary().session(), definitions));
     SourceContents contents =
         SourceContents.of(source.impatientSession(), best.primary().session(), config);

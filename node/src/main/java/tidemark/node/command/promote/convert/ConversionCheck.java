@@ -2,7 +2,9 @@ package tidemark.node.command.promote.convert;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.Problem;
@@ -31,23 +33,25 @@ public record ConversionCheck(Session session, PromotedTables promotedTables) {
     return new ContestedNames(session, promotedTables).problems();
   }
 
-  /** After a disaster, such an index waits until its name is free. */
-  public List<Problem> takenNamesOfIndexes() throws SQLException {
-    return session.list(
+  /** The source's indexes whose names something of the replica's own has, each with the reason. */
+  public Map<String, String> indexesWithTakenNames() throws SQLException {
+    Map<String, String> lacking = new LinkedHashMap<>();
+    session.list(
         """
-        SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM unnest(?::text[]) name, parse_ident(name) parts
+        SELECT name, pg_describe_object(c.tableoid, c.oid, 0) FROM unnest(?::text[]) name, parse_ident(name) parts
         JOIN pg_namespace n ON nspname = parts[1]::name JOIN pg_class c ON (relnamespace, relname) = (n.oid, parts[2]::name)
         WHERE relkind IN ('i', 'I', 'r', 'p', 'm', 'f') ORDER BY 1""",
         row ->
-            new Problem(
-                "%s on the replica has the name of one of the source's indexes"
-                    .formatted(row.getString(1)),
-                "That index could not be made, and a table that needs it would take no writes.",
-                "Rename or drop it on the replica, and promote again."),
+            lacking.putIfAbsent(
+                    "index " + row.getString(1),
+                    "%s on the replica has that name; rename or drop it"
+                        .formatted(row.getString(2)))
+                == null,
         (Object)
             promotedTables.all(Index.class).stream()
                 .map(Index::qualifiedName)
                 .toArray(String[]::new));
+    return lacking;
   }
 
   /**
