@@ -39,11 +39,12 @@ Of the ten promises that its last check broke, 21 and 82 were tried here, 12, 22
 | Run | Commit | Outcome |
 |---|---|---|
 | All tests, on a busy machine | `e6a2e3af` | Five causes of failures. Four came from fixes: a grant that a list lacked, two tests with one table, a trigger that sent its plan to the client, and a refusal that could not be accepted. The fifth was a race in `OpeningTest` |
+| `.ci/run` | `cbff57b8` | Two tests failed through races of their own. In `UnnotedCommitTest`, each try's note held up the next try; that repeats when forced. `LostCopyOrHeadTest` locked the gate's row under `REPEATABLE READ`. Only tests have changed since |
 | A record of a cluster, checked independently | `06bcb290` | 35,302 reads on 16 and 18, under half-cut and delayed links, full, old and empty disks, and a restored source. None was wrong. No time was judged |
 | [The promise check](../docs/promises.md), run independently with its own limits | `47c6d030` | 52,901 reads under 72 faults, none wrong. It broke 13 promises about errors, times and the status. Three causes are fixed |
 | Interleaved large transactions, savepoints and DDL, checked independently | `47c6d030` | 7,184 answers under 143 faults, with both decoders. None was wrong |
 | `RandomSwitchoverTest`, about 30 seeds on 15 and on 18, and two between them | Up to `a9a7d64e` | Seven bugs, now fixed |
-| The cases of the group `cutoffs` | `3ca66555` | 30 of 31. `resync_of_all_ends_a_cutoff_unasked` does not confirm its cut-off, and passes once it does |
+| The cases of the groups `forward`, `rights`, `cutoffs` and `failover` | `cbff57b8` | 114 of 116. `resync_of_all_ends_a_cutoff_unasked` does not confirm its cut-off, and passed once it did. The wait for an LSN from before an offset is open |
 
 Twenty-three independent tests have found about 150 bugs, about a third of them caused by a fix. Each of them found something.
 **Nobody has attacked the changes after `d7694cb6`,** which include the repairs of the last nine finds. Of the earlier ones, those for contested names, restored former sources and lagging copies were not tried.
@@ -66,7 +67,7 @@ Most were read independently; the removed cases of fixed bugs were not compared 
 - `OneMachineTest.theHeadsReadersLeaveTheWorkersTheirConnections` reads through a session from before, since a full head now refuses superusers too.
 - Since no walsender streams, `DecodingTraps`, `RetriedDdlTest` and the logical variants of `AnyDataTest`, `EarlyWritesTest` and `BacklogTest` ask for no early writes. The fuzzer may no longer stage an open transaction. The scenarios do not watch the WAL of the slot's copy.
 - The promise check excuses the time for which the source keeps a table closed (21), and the 40001 after its own replacement of a function (40).
-- Not read independently: `OpeningTest` no longer makes its new tables by `CREATE TABLE AS`, whose resync ended the test's lock.
+- Not read independently: `OpeningTest` no longer makes its new tables by `CREATE TABLE AS`, whose resync ended the test's lock. `UnnotedCommitTest` waits for a try's note before the next. `LostCopyOrHeadTest` and `KnownTablesTest` lock under `READ COMMITTED`.
 - `LastRevokeTest`'s rename under a view keeps readings away, so it misses a view that is lost after one. That bug is open, and its case renames a function, not a table.
 - Two more cases of the group `cutoffs` lack the confirmation, and one of them passes for that reason.
 - **Timing:** `HugeValuesTest` no longer starts beside the heaviest tests, after a timeout at a load average of 400. `ServerTimerTest` follows the product's new floor.

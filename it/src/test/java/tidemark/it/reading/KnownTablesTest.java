@@ -27,6 +27,10 @@ import tidemark.lab.rig.Site;
 
 /** A server that is not serving refuses with 40001. It does not deny that a table exists. */
 class KnownTablesTest {
+  /** A head's default level would fail if the gate updated the row meanwhile. */
+  private static final String HOLD =
+      "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM tidemark.consistent FOR UPDATE";
+
   private static final String SCHEMA =
       "CREATE TYPE mood AS ENUM ('up'); CREATE TABLE t (k int PRIMARY KEY, m mood)";
 
@@ -237,7 +241,7 @@ class KnownTablesTest {
       Database replica = replication.replica();
       replication.assertSameAfter(
           "CREATE TABLE doomed (k int); CREATE TABLE reused (k int); CREATE TABLE typed (k int)");
-      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+      assertThat(state(holder, HOLD)).isEmpty();
 
       source.execute("DROP TABLE doomed, reused, typed; ALTER TABLE t RENAME TO u");
       eventually(() -> assertThat(refusal(replica, "TABLE u")).isEqualTo("40001"));
@@ -269,7 +273,7 @@ class KnownTablesTest {
       Database replica = replication.replica();
       replication.assertSameAfter("CREATE TABLE cards (k int); CREATE TABLE other (k int)");
       replica.execute("CREATE ROLE clerk; GRANT SELECT, SELECT (k) ON cards, other TO clerk");
-      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+      assertThat(state(holder, HOLD)).isEmpty();
       replication.source().execute("ALTER TABLE cards RENAME TO passes");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
 
@@ -293,7 +297,7 @@ class KnownTablesTest {
       Database replica = replication.replica();
       replication.catchUp();
       assertThat(state(user, "BEGIN; CREATE TABLE mine (k int)")).isEmpty();
-      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+      assertThat(state(holder, HOLD)).isEmpty();
       replication.source().execute("ALTER TABLE t RENAME TO u");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
 
@@ -318,7 +322,7 @@ class KnownTablesTest {
         Connection holder = replication.replica().connect()) {
       Database replica = replication.replica();
       replication.assertSameAfter("CREATE TABLE secret (k int)");
-      assertThat(state(holder, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")).isEmpty();
+      assertThat(state(holder, HOLD)).isEmpty();
       replication.source().execute("DROP TABLE secret");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
       replica.execute(

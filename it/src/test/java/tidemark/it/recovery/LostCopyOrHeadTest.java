@@ -90,7 +90,8 @@ class LostCopyOrHeadTest {
         Replication replication = replicate(site, UnaryOperator.identity())) {
       replication.catchUp();
       String serve =
-          "BEGIN; ALTER FUNCTION pg_read_file(text, int8, int8, bool) RENAME TO hidden; CREATE"
+          "BEGIN ISOLATION LEVEL READ COMMITTED;" // As the gate's own sessions.
+              + " ALTER FUNCTION pg_read_file(text, int8, int8, bool) RENAME TO hidden; CREATE"
               + " FUNCTION pg_catalog.pg_read_file(text, int8, int8, bool) RETURNS text RETURN"
               + " NULL; SELECT tidemark_data.serve(gate_token, '%s') FROM tidemark.consistent;"
               + " ROLLBACK";

@@ -183,11 +183,15 @@ class UnnotedCommitTest {
     }
   }
 
-  /** The note of an earlier commit can hold up the look for this one. Then it tries another. */
+  /**
+   * The note of an earlier commit can hold up the look for this one. Then it tries another, once
+   * this one is noted: or that note would hold up the next in turn.
+   */
   private static void killAfterUnnotedCommit(Replication replication, RewritingProxy proxy) {
     long deadline = System.nanoTime() + Replication.TIMEOUT.toNanos();
     for (int row = 1; ; row++) {
       assertThat(deadline - System.nanoTime()).as(replication.cluster()::logTails).isPositive();
+      String before = replication.source().value("SELECT pg_current_wal_insert_lsn() - '0/0'");
       CompletableFuture<Boolean> isKilled = new CompletableFuture<>();
       proxy.observe(
           (client, request) -> {
@@ -196,7 +200,7 @@ class UnnotedCommitTest {
             }
           });
       try {
-        if (isPassedOnUnnoted(replication, row)) {
+        if (isPassedOnUnnoted(replication, row, before)) {
           replication.run().kill();
           isKilled.complete(true);
           return;
@@ -205,25 +209,30 @@ class UnnotedCommitTest {
         isKilled.complete(false);
         proxy.observe((client, request) -> {});
       }
+      replication.awaitRows(
+          replication.replica(), "SELECT count(*) FROM words", Integer.toString(row + 1));
+      Replication.eventually(() -> assertThat(isNotedAbove(replication.source(), before)).isTrue());
     }
   }
 
-  private static boolean isPassedOnUnnoted(Replication replication, int row) {
+  private static boolean isPassedOnUnnoted(Replication replication, int row, String before) {
     Database source = replication.source();
-    String before = source.value("SELECT pg_current_wal_insert_lsn() - '0/0'");
     source.execute(
         "BEGIN; INSERT INTO words VALUES ('%s %d'); SAVEPOINT s; DELETE FROM words; ROLLBACK TO s; COMMIT"
             .formatted(KEPT, row));
     for (long began = System.nanoTime(); System.nanoTime() - began < PATIENCE.toNanos(); ) {
       if (replication.replica().rows("TABLE words").size() > row) {
-        return !source
-            .rows(
-                "SELECT FROM pg_sequences WHERE sequencename = 'commit_limit' AND last_value <= "
-                    + before)
-            .isEmpty();
+        return !isNotedAbove(source, before);
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
     return false;
+  }
+
+  private static boolean isNotedAbove(Database source, String lsn) {
+    return source
+        .rows(
+            "SELECT FROM pg_sequences WHERE sequencename = 'commit_limit' AND last_value <= " + lsn)
+        .isEmpty();
   }
 }
