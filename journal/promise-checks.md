@@ -3,6 +3,27 @@
 [docs/promises.md](../docs/promises.md) has the method and the latest results. These are the earlier runs, the newest first. Each section is true of the commits
 that it names, and so is what it calls open.
 
+## What the passes on `47c6d030` found
+
+On `47c6d030`, with the default decoder and time limits, on four cores (AMD EPYC) that nothing else used. Each pass ran once.
+Those cores are too few for the cluster, so it ran with `--rate 20 --ddl 0.3 --pace 10 --minutes 15`, and ended before its power loss and its batch.
+
+| Pass | Minutes | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|
+| `single` | 12 | 29,784 | 37 | 0 | 12, 13, 22, 43 |
+| `cluster` | 23 | 23,117 | 35 | 0 | 1, 12, 13, 20, 21, 25, 39, 43, 49, 54, 136 |
+
+| Broken | By |
+|---|---|
+| 1, 54. `verify` finds the replica equal | [It was too slow](bugs/verify-printed-every-index-for-each-table.md), and was ended. Every table of each copy was then read, and was right |
+| 12. A table that exists is never denied | [A server with an empty or old disk](bugs/server-denies-a-name-that-exists.md), and a view during a promotion |
+| 13. An error can be retried | [42501 before a server had its grants](bugs/a-placeholder-denies-what-the-source-has-granted.md) |
+| 20, 21, 25. Everything catches up in time | One round took 145 s, and one commit 8.3 s where 8 are allowed. Too few cores are the likely cause |
+| 22. A restarted server answers within 5 s | It took 16 s, [together with `run`](bugs/restarted-site-stays-closed-while-capture-is-down.md) and in a large transaction |
+| 39. A waiting site's tables stay readable | Behind a head, [a resynced table refused](bugs/renamed-table-refuses-while-another-shard-is-stalled.md) for up to 8 s |
+| 43. No statement waits on the source | [An index build waited for the sync or `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md) |
+| 49, 136. The status lists the closed tables | A new gate listed those of the first sync again, for up to 5 s |
+
 ## What the passes on `2cc89278` found
 
 On `2cc89278`, with `--decoding physical`, on 32 cores (AMD EPYC) that other work overloaded. So the time limits were doubled (`--slack 2`); all else is the default.
