@@ -54,7 +54,7 @@ Twenty-three independent tests have found about 150 bugs, about a third of them 
 - **Not tried:** faults at the bank's load on idle cores, a pooler in front of a head, and faults during waits.
 - **Not repeated five times on two cores:** most tests from before `06bcb290`, and of the later ones those of the index build, `cutoff create`, `destroy`, restored former sources, the upgrade of two nodes, `RandomSwitchoverTest`, and the additions to `UpgradeTest`, `SiteStateTest` and `SlotProblemsTest`.
 - **Not seen failing without their fix:** `InterruptedSwitchoverTest`, `SameMeaningAfterPromotionTest`, `FrozenHeadTest`, `ReusedNumbersTest`, `RolesInOtherEncodingsTest`, `SkewStepsTest`, `TlsIdentityTest`,
-  the new methods or steps of `RestoredAfterSwitchoverTest`, `UpgradeObstaclesTest`, `CutoffsTest`, `LocalUsersTest`, `ServerTimerTest`, `SpareServersTest`, `RememberedDirectionTest`, `NamesakesTest`, `DroppedSlotTest` and `UpgradeTest`, and some smaller ones. Where a test covers several bugs, mostly only its first assertion was.
+  the new methods or steps of `RestoredAfterSwitchoverTest`, `UpgradeObstaclesTest`, `CutoffsTest`, `LocalUsersTest`, `ServerTimerTest`, `SpareServersTest`, `RememberedDirectionTest`, `DroppedSlotTest` and `UpgradeTest`, and some smaller ones. Where a test covers several bugs, mostly only its first assertion was.
 - The finders' cases were run again for most fixes, but not for about 50. Five fixes have no test in the suite.
 - **Not built:** the fuzzer's steps for restores, upgrades and takeovers; a simulation that changes the file during a partition; rules of the promise check for all but 20 of [promises 101 to 246](../it/promise-check/further-promises.md).
   The fixture's databases still belong to a superuser, its reader has only the tables that exist at the start, and `bench --readers` reads as a superuser. `docs/performance.md` has the release's figures.
@@ -68,8 +68,8 @@ Most were read independently; the removed cases of fixed bugs were not compared 
 - The test of [many excluded columns](bugs/excluded-columns-filled-the-heap.md) checks one class's allocations, where a case ran the whole. That of a taken name expects 55000, where its case asked for the administrator's rows.
 - `OneMachineTest.theHeadsReadersLeaveTheWorkersTheirConnections` reads through a session from before, since a full head now refuses superusers too.
 - Since no walsender streams, `DecodingTraps`, `RetriedDdlTest` and the logical variants of `AnyDataTest`, `EarlyWritesTest` and `BacklogTest` ask for no early writes. The fuzzer may no longer stage an open transaction. The scenarios do not watch the WAL of the slot's copy.
-- The promise check excuses the time for which the source keeps a table closed (21), and the 40001 after its own replacement of a function (40).
-- Not read independently: `OpeningTest` no longer makes its new tables by `CREATE TABLE AS`, whose resync ended the test's lock. `UnnotedCommitTest` waits for a try's note before the next. `LostCopyOrHeadTest` and `KnownTablesTest` lock under `READ COMMITTED`.
+- The promise check excuses the time for which the source keeps a table closed (21), and the 40001 after its own replacement of a function (40). That goes by the message alone, and should check that a replacement was made. Rule 80 excuses `resync --all`, which is told to give the cut-offs up.
+- `OpeningTest` no longer holds its lock beside `CREATE TABLE AS`, whose resync ended that session. An independent reader missed such tables there, so a further step has them at a waiting site; that step was not read. `ReadersMeanwhileTest` got a deadline.
 - `LastRevokeTest`'s rename under a view keeps readings away, so it misses a view that is lost after one. That bug is open, and its case renames a function, not a table.
 - Two more cases of the group `cutoffs` lack the confirmation, and one of them passes for that reason.
 - **Timing:** `HugeValuesTest` no longer starts beside the heaviest tests, after a timeout at a load average of 400. `ServerTimerTest` follows the product's new floor.

@@ -10,4 +10,6 @@ Fixed. Stop.
 
 **Fix.** A planned promotion refuses before it stops the source, and names the two ways out. After a loss the inheritance is left out and listed, as before.
 
+**Cost.** Such a family cannot have a planned promotion until it is changed. The refusal holds on every release, though the failure was seen only on 15.
+
 **Test.** `NamesakesTest.soIsAChildsPlainColumnWithTheNameOfItsParentsGeneratedOne`.

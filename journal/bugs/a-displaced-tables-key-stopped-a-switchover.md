@@ -10,4 +10,6 @@ Fixed. Stop.
 
 **Fix.** They do, for any index or table of the replica's own, and refuse before the source is stopped. At first that refusal could not be accepted, as the missing index could before; an older test showed it.
 
+**Cost.** One more query before the source is stopped.
+
 **Test.** `NamesakesTest.theKeyOfADisplacedTableIsRefusedBeforeTheFence`.

@@ -10,4 +10,6 @@ Fixed. Wrong answer.
 
 **Fix.** Those checks close it before they refuse, by the primary's record and objects.
 
+**Cost.** A start that is refused asks each server once more.
+
 **Test.** `RestoredAfterSwitchoverTest.soIsAnyFormerSourceAlsoIfTidemarkStartsLater`.

@@ -11,4 +11,6 @@ That closes what is newer than the slot's `catalog_xmin`, if the triggers are to
 
 **Fix.** They are compared with the installation's constraint `anchor`, which no upgrade writes. The trigger's own dependency would not do: a trigger that was dropped and made again has a new one.
 
+**Cost.** Not measured.
+
 **Test.** `SourceLookTest.newBodiesOfTheTriggersFunctionsAreNoLapse`

@@ -12,4 +12,6 @@ Fixed. Wrong answer.
 
 **Not covered.** If no database with the later record answers, or with `--replica`, nothing shows that the record is old.
 
+**Cost.** One more connection to each of the site's copies before a promotion.
+
 **Test.** `RestoredAfterSwitchoverTest.soIsAnyFormerSourceAlsoIfTidemarkStartsLater`.

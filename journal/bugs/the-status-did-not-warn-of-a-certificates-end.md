@@ -10,4 +10,6 @@ Fixed. Status.
 
 **Fix.** The status has the same warning, for the certificate that the gate runs with. The nodes' are usually made together; one that ends earlier than the gate's is still only in its own log.
 
+**Cost.** None.
+
 **Test.** `TlsIdentityTest`, which does not run the status.

@@ -10,4 +10,6 @@ Fixed. Stall.
 
 **Fix.** They are chosen first, in a materialized subquery.
 
+**Cost.** None.
+
 **Test.** `IndexListTest`.

@@ -84,6 +84,7 @@ class ReadersMeanwhileTest {
               }
             });
       }
+      assertThat(command.isAlive()).as(command::log).isFalse();
       finish(command, 0);
 
       assertThat(wrong).isEmpty();

@@ -128,6 +128,15 @@ class OpeningTest {
         }
         replication.catchUp();
         assertThat(refusals.apply("later")).containsExactly("", "42501");
+
+        // These need a resync, which the column keeps from ending, so the site waits before them.
+        source.execute(
+            """
+            BEGIN; CREATE SCHEMA filled; GRANT USAGE ON SCHEMA filled TO auditors;
+            CREATE TABLE filled.ledger AS SELECT 1 AS _tm_unfit; CREATE TABLE filled.secret AS SELECT 1 AS _tm_unfit;
+            GRANT SELECT ON filled.ledger TO auditors; COMMIT""");
+        replication.awaitRows(replica, "SELECT count(to_regclass('filled.secret'))", "1");
+        assertThat(refusals.apply("filled")).containsExactly("40001", "42501");
       }
     }
   }
