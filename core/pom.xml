@@ -4,7 +4,7 @@
   <parent>
     <groupId>tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tidemark-core</artifactId>
   <description>The protocol, free of I/O, threads and clocks</description>

@@ -36,6 +36,7 @@ class StoredJsonTest {
           Map.entry("/catalogs/", "node.bootstrap.setup.SchemaHistory$Delta"), // Or a Catalog.
           Map.entry("/early-closures", "node.bootstrap.setup.EarlyClosureRecord$Stored"),
           Map.entry("/caught-up", NO_JSON),
+          Map.entry("/declared-indexes/", "node.role.gate.publish.DeclaredIndexRecord$Stored"),
           Map.entry("/demotions", "core.election.Demotions"),
           Map.entry("/response-times/", "core.election.NodeComparison$Report"),
           Map.entry("/direction", "node.bootstrap.setup.StoredDirection"),
@@ -44,11 +45,13 @@ class StoredJsonTest {
           Map.entry("/notes", "node.io.cluster.CaptureWarnings$Messages"),
           Map.entry("/office/", NO_JSON),
           Map.entry("/outside-the-quorum", NO_JSON),
+          Map.entry("/handovers", NO_JSON),
           Map.entry("/pause", "node.bootstrap.setup.StoredPause"),
           Map.entry("/pieces", NO_JSON),
           Map.entry("/present", NO_JSON),
           Map.entry("/promoted-", "node.role.gate.publish.PromotedServers$Stored"),
           Map.entry("/queues", "node.io.queue.LedgerChain"),
+          Map.entry("/replan", "node.bootstrap.setup.Setup"),
           Map.entry("/resynced", "core.capture.ResyncedRows"),
           Map.entry("/roles", "node.io.definitions.RoleSet"),
           Map.entry("/row-limits-", "core.source.RowLimits"),
@@ -56,6 +59,10 @@ class StoredJsonTest {
           Map.entry("/setup", "node.bootstrap.setup.Setup"),
           Map.entry("/cutoffs-", "node.role.gate.publish.CutoffMemory$Remembered"),
           Map.entry("/site-nodes/", "node.role.gate.publish.CopyConnection$SiteNodes"),
+          Map.entry("/topology", "node.base.config.Topology"),
+          Map.entry("/topology-answers/", "node.io.cluster.TopologyRecords$Answer"),
+          Map.entry("/topology-of-gate", "node.base.config.Topology"),
+          Map.entry("/topology-proposal", "node.io.cluster.TopologyRecords$Proposal"),
           Map.entry("/turns/", "node.role.gate.publish.HeadConnection$ActiveHeadRecord"),
           Map.entry("/unwaited", "node.role.gate.term.UnwaitedRecord$Stored"));
 
@@ -72,6 +79,7 @@ class StoredJsonTest {
           Map.entry("folder: direction.json", "node.base.config.Direction"),
           Map.entry("folder: overridden.json", "node.role.DataDir$Overridden"),
           Map.entry("folder: replicator.json", "node.role.DataDir$Owner"),
+          Map.entry("folder: topology.json", "node.base.config.Topology"),
           Map.entry("folder: run.json", "node.role.DataDir$Run"));
 
   private final Set<String> lines = new TreeSet<>();

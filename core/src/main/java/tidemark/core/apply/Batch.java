@@ -76,6 +76,23 @@ public final class Batch {
     this.limit = limit;
   }
 
+  /**
+   * Removes its steps, and its rows of all tables but these, and returns them. They are then
+   * written first, in the same transaction.
+   */
+  public Batch takeAllBut(Set<Integer> kept) {
+    Batch taken = new Batch(catalog, byId);
+    taken.tables.putAll(tables);
+    taken.tables.keySet().removeAll(kept);
+    tables.keySet().retainAll(kept);
+    taken.revocations.putAll(revocations);
+    revocations.clear();
+    taken.steps.addAll(steps);
+    steps.clear();
+    taken.newestCommit = newestCommit;
+    return taken;
+  }
+
   /** Whether a change to this table is within the limit. */
   boolean admits(int table) {
     boolean admits =

@@ -2,9 +2,12 @@ package tidemark.core.capture;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.log.FrameItem;
 import tidemark.core.source.WalEvent;
 
@@ -14,6 +17,10 @@ import tidemark.core.source.WalEvent;
  */
 final class OpenTransactions {
   private final Map<Integer, Transaction> byXid = new LinkedHashMap<>();
+
+  /** The open transactions that have been taken back, and whose further changes are dropped. */
+  private final Set<Integer> withdrawn = new HashSet<>();
+
   private final ChangeSplitter splitter;
   private final FrameSenders senders;
   private final Capture.Input subject;
@@ -30,6 +37,9 @@ final class OpenTransactions {
   }
 
   void add(WalEvent.Content event) {
+    if (isWithdrawn(event.context().xid())) {
+      return;
+    }
     Transaction transaction =
         byXid.computeIfAbsent(
             event.context().xid(), xid -> new Transaction(++lastStream, senders, subject));
@@ -49,11 +59,32 @@ final class OpenTransactions {
 
   /** PostgreSQL may abort a transaction of which it has sent nothing. */
   void abort(WalEvent.Context context) {
+    if (context.savepoint() == 0) {
+      withdrawn.remove(context.xid());
+    }
     Optional<Transaction> transaction =
         context.savepoint() == 0
             ? remove(context.xid())
             : Optional.ofNullable(byXid.get(context.xid()));
     transaction.ifPresent(found -> found.rollBack(context.savepoint()));
+  }
+
+  /** Rolls back on the channels each transaction that has sent chunks. */
+  void withdrawChunks() {
+    for (int xid : List.copyOf(byXid.keySet())) {
+      if (byXid.get(xid).hasSentChunks()) {
+        remove(xid).orElseThrow().rollBack(0);
+        withdrawn.add(xid);
+      }
+    }
+  }
+
+  boolean isWithdrawn(int xid) {
+    return hasWithdrawn() && withdrawn.contains(xid);
+  }
+
+  boolean hasWithdrawn() {
+    return !withdrawn.isEmpty();
   }
 
   Optional<Transaction> remove(int xid) {

@@ -6,9 +6,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tidemark.core.ddl.DdlReport;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SourceMessage;
-import tidemark.core.ddl.UnreportedDdl;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.AlteredObject;
 import tidemark.core.source.WalEvent;
@@ -24,7 +24,7 @@ final class ReportPositions {
 
   void add(WalEvent.LogicalMessage carrier, SourceMessage message) {
     List<Integer> ids = new ArrayList<>();
-    UnreportedDdl.reportedIn(message).forEach(report -> ids.add(report.id()));
+    DdlReport.allIn(message).forEach(report -> ids.add(report.id()));
     if (message instanceof SchemaChange.Ddl ddl) {
       ids.addAll(ddl.droppedTypes());
     }

@@ -76,7 +76,7 @@ public final class UnnotedCommits {
   }
 
   /** For the frames that hold the commits up to {@code read}. */
-  synchronized CommitDigest upTo(Lsn read) {
+  public synchronized CommitDigest upTo(Lsn read) {
     Lsn last = Lsn.ZERO;
     long sum = 0;
     for (Hashed each : unnoted) {

@@ -2,6 +2,9 @@ package tidemark.core.controller;
 
 /** Why a channel is not moving. Decisions use the {@code kind}; the reason is for people. */
 public record ChannelProblem(int channel, Kind kind, String reason) {
+  /** The reason of a channel that nothing blocks. */
+  public static final String SLOW_BATCH = "the replica is slow to apply the channel's batch";
+
   public enum Kind {
     OTHER,
 

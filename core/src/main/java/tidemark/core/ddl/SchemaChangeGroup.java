@@ -2,6 +2,7 @@ package tidemark.core.ddl;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -103,6 +104,30 @@ public final class SchemaChangeGroup {
     return catalog.parents().stream()
         .map(parent -> List.<Object>of(parent.id(), parent.schema(), parent.name()))
         .collect(Collectors.toSet());
+  }
+
+  /** The tables that any of the members creates, alters, empties or drops. */
+  public static Set<Integer> changedTables(Catalog start, List<Member> members) {
+    Set<Integer> changed = new HashSet<>();
+    Catalog before = start;
+    for (Member member : members) {
+      Catalog after = member.outcome().catalog();
+      changed.addAll(member.outcome().emptied());
+      boolean sameLimits = before.limits().equals(after.limits());
+      if (!sameLimits || !before.tables().equals(after.tables())) {
+        Map<Integer, Table> gone = before.tablesById();
+        for (Table table : after.tables()) {
+          int id = table.id();
+          if (!Objects.equals(gone.remove(id), table)
+              || !(sameLimits || before.limits().on(id).equals(after.limits().on(id)))) {
+            changed.add(id);
+          }
+        }
+        changed.addAll(gone.keySet());
+      }
+      before = after;
+    }
+    return changed;
   }
 
   public List<Member> members() {

@@ -6,18 +6,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.ddl.DdlReport.Result;
 import tidemark.core.ddl.RelationState.Flag;
 import tidemark.core.ddl.RelationState.Kind;
 import tidemark.core.ddl.SourceMessage.DroppedTable;
@@ -27,7 +25,6 @@ import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.TypeOid;
 import tidemark.core.schema.UserType;
 import tidemark.core.source.AlteredObject;
 
@@ -36,64 +33,6 @@ import tidemark.core.source.AlteredObject;
  * about at an unknown LSN after the catalog's, so what it concerns must be closed from there on.
  */
 public final class UnreportedDdl {
-  private static final Pattern CREATES_TABLES =
-      Pattern.compile("CREATE (TABLE.*|FOREIGN TABLE|SCHEMA)|SELECT INTO|IMPORT FOREIGN SCHEMA");
-
-  /**
-   * That a relation, a type or a schema has changed.
-   *
-   * @param described whether the report would add the relation to a catalog that lacks it
-   * @param created whether the command made the relation
-   * @param result what became of the relation. A report that does not say so accounts for any
-   *     state.
-   * @param drop present if it was dropped without having been published
-   * @param formerFile present if it only says from which file a table was rewritten. That accounts
-   *     for nothing.
-   */
-  public record Report(
-      int id,
-      boolean described,
-      boolean created,
-      Optional<Result> result,
-      Optional<DroppedTable> drop,
-      Optional<Long> formerFile) {
-    private Report(int id, boolean described) {
-      this(id, described, false, Optional.empty(), Optional.empty(), Optional.empty());
-    }
-
-    private Report(SourceMessage.Rewriting it) {
-      this(
-          it.table(), false, false, Optional.empty(), Optional.empty(), Optional.of(it.filenode()));
-    }
-
-    private Report(DroppedTable table) {
-      this(table.id(), false, false, Optional.empty(), Optional.of(table), Optional.empty());
-    }
-
-    private static Report of(String command, RelationState state) {
-      return new Report(
-          state.id(),
-          state.isDescribed(),
-          CREATES_TABLES.matcher(command).matches()
-              && (state.has(Flag.OWN_COLUMNS) || state.columns().isEmpty()),
-          Optional.of(state)
-              .filter(it -> it.isDescribed() && !it.has(Flag.OUTLINE))
-              .map(it -> new Result(digest(it), it.storage(), Set.copyOf(it.flags()))),
-          Optional.empty(),
-          Optional.empty());
-    }
-
-    private boolean leadsTo(RelationState state) {
-      return result.isEmpty()
-          ? formerFile.isEmpty()
-          : (state != null
-              && result.get().digest() == digest(state)
-              && hasRowsOf(result.get().storage(), state));
-    }
-  }
-
-  /** A relation's state in a few bytes, since a migration can report thousands. */
-  public record Result(int digest, Storage storage, Set<Flag> flags) {}
 
   private final CatalogDraft known;
   private final SchemaChange.Ddl outlines;
@@ -148,7 +87,7 @@ public final class UnreportedDdl {
   }
 
   /** Whether more reports than these can change what has to be closed. */
-  public boolean needsMoreThan(Set<Report> reported) {
+  public boolean needsMoreThan(Set<DdlReport> reported) {
     return selectsDropped.isPresent() || !closing(reported).isEmpty();
   }
 
@@ -205,31 +144,8 @@ public final class UnreportedDdl {
     }
   }
 
-  /** What this message accounts for. */
-  public static Set<Report> reportedIn(SourceMessage message) {
-    Set<Report> reports = new HashSet<>();
-    if (message instanceof SchemaChange.Ddl ddl && ddl.isFromTrigger()) {
-      ddl.relations().forEach(state -> reports.add(Report.of(ddl.command(), state)));
-      ddl.dropped().forEach(id -> reports.add(new Report(id, false)));
-      ddl.schemas().keySet().forEach(id -> reports.add(new Report(id, false)));
-      ddl.alteredTypes().forEach(id -> reports.add(new Report(id, false)));
-      if (ddl.droppedTypes().size() + ddl.schemas().size() > 0) {
-        reports.add(new Report(TYPES, true));
-      }
-    } else if (message instanceof SourceMessage.UnpublishedDrops drops) {
-      drops.tables().forEach(table -> reports.add(new Report(table)));
-    } else if (message instanceof SourceMessage.Rewriting rewriting) {
-      reports.add(new Report(rewriting));
-    } else if (message instanceof SchemaChange.Republished republished) {
-      reports.add(new Report(republished.table(), false));
-    } else if (message instanceof SchemaChange.Close close && close.cause() == Cause.UNPUBLISHED) {
-      close.tables().forEach(id -> reports.add(new Report(id, false)));
-    }
-    return reports;
-  }
-
   /** Takes the reports of one relation, which between them have to lead to its present state. */
-  private boolean accountFor(List<Report> reports, int id) {
+  private boolean accountFor(List<DdlReport> reports, int id) {
     RelationState state = present.get(id);
     if (reports.stream().noneMatch(report -> report.leadsTo(state))) {
       return false;
@@ -239,14 +155,14 @@ public final class UnreportedDdl {
     // A table that no report has made may have been made at any LSN. So may one that joins the
     // selection, but if another still has its name, it must not displace that one.
     boolean proven = !doubted.contains(id) && hasKnownOrigin(id, reports);
-    return reports.stream().anyMatch(Report::described) && (proven || isNameTaken(state));
+    return reports.stream().anyMatch(DdlReport::described) && (proven || isNameTaken(state));
   }
 
   /**
    * Whether a report will have the table resynced for a rewrite or a key that is no reported
    * command's doing. It has been wrong since some earlier LSN then.
    */
-  private boolean showsEarlierChange(List<Report> reports, int id) {
+  private boolean showsEarlierChange(List<DdlReport> reports, int id) {
     if (!known.tracked.containsKey(id) || known.partitioned.contains(id)) {
       return false;
     }
@@ -302,13 +218,13 @@ public final class UnreportedDdl {
 
   /** The tables that came without a report, and have gone. They get their names meanwhile. */
   private Optional<SchemaChange> addingVanished(
-      Map<Integer, List<Report>> reports, List<RelationState> moved) {
+      Map<Integer, List<DdlReport>> reports, List<RelationState> moved) {
     List<RelationState> added = new ArrayList<>();
     Map<Integer, String> schemas = new TreeMap<>();
     Set<String> names = new HashSet<>();
     moved.forEach(it -> names.add(outlines.schemas().get(it.schemaId()) + "." + it.name()));
     List<DroppedTable> gone = new ArrayList<>(vanishing);
-    for (List<Report> ofOne : new TreeMap<>(reports).values()) {
+    for (List<DdlReport> ofOne : new TreeMap<>(reports).values()) {
       ofOne.stream()
           .flatMap(it -> it.drop().stream())
           .filter(table -> !hasKnownOrigin(table.id(), ofOne))
@@ -338,10 +254,10 @@ public final class UnreportedDdl {
    * The tables whose drop is among these reports, and closes nothing. Capture may pass their
    * creation before their drop, so the next look has to count them as existing.
    */
-  public Set<Integer> harmlessDrops(Set<Report> reported) {
+  public Set<Integer> harmlessDrops(Set<DdlReport> reported) {
     Set<Integer> harmless = new HashSet<>();
     reported.stream()
-        .collect(Collectors.groupingBy(Report::id))
+        .collect(Collectors.groupingBy(DdlReport::id))
         .forEach(
             (id, reports) -> {
               if (reports.stream().anyMatch(it -> it.drop().isPresent())
@@ -352,8 +268,8 @@ public final class UnreportedDdl {
     return harmless;
   }
 
-  private boolean hasKnownOrigin(int id, List<Report> reports) {
-    return existing.contains(id) || reports.stream().anyMatch(Report::created);
+  private boolean hasKnownOrigin(int id, List<DdlReport> reports) {
+    return existing.contains(id) || reports.stream().anyMatch(DdlReport::created);
   }
 
   /** False if the change adds tables that are gone by now, and so have no file. */
@@ -380,9 +296,9 @@ public final class UnreportedDdl {
    * What closes all that differs and was not reported, under its present name. Empty if that is so
    * already.
    */
-  public List<SchemaChange> closing(Set<Report> reported) {
-    Map<Integer, List<Report>> reports =
-        reported.stream().collect(Collectors.groupingBy(Report::id));
+  public List<SchemaChange> closing(Set<DdlReport> reported) {
+    Map<Integer, List<DdlReport>> reports =
+        reported.stream().collect(Collectors.groupingBy(DdlReport::id));
     Set<Integer> tables = new TreeSet<>(doubted);
     List<RelationState> moved = new ArrayList<>();
     Map<Integer, String> schemas = new TreeMap<>();
@@ -440,7 +356,7 @@ public final class UnreportedDdl {
       tables.addAll(withBrokenTypes);
       outlines.relations().stream()
           .filter(state -> known.tracked.containsKey(state.id()))
-          .filter(state -> !hasRowsOf(known.tracked.get(state.id()).storage(), state))
+          .filter(state -> !Outlines.hasRowsOf(known.tracked.get(state.id()).storage(), state))
           .forEach(state -> tables.add(state.id()));
     }
     List<RelationState> added = new ArrayList<>();
@@ -508,34 +424,8 @@ public final class UnreportedDdl {
   }
 
   private boolean hasKnownRows(RelationState state) {
-    return hasRowsOf(known.tracked.get(state.id()).storage(), state)
-        && outline(state).equals(outline(known.relations.get(state.id()).allColumns()));
-  }
-
-  private static boolean hasRowsOf(Storage before, RelationState state) {
-    return state.storage().publishedAs() == before.publishedAs()
-        && state.storage().keyVersion() == before.keyVersion()
-        && UnchangedRows.inStorage(before, state);
-  }
-
-  private static int digest(RelationState state) {
-    List<List<?>> columns = List.copyOf(outline(state));
-    return Objects.hash(
-        state.name(), state.schemaId(), state.parents(), state.storage().parentsVersion(), columns);
-  }
-
-  private static Set<List<?>> outline(RelationState state) {
-    return outline(state.columns().stream().map(RelationState.ColumnState::column).toList());
-  }
-
-  /** An outline gives a type that is not built in as text. */
-  private static Set<List<?>> outline(List<Table.Column> columns) {
-    Set<List<?>> outline = new LinkedHashSet<>();
-    for (Table.Column column : columns) {
-      boolean builtIn = TypeOid.isBuiltIn(column.typeOid());
-      outline.add(
-          List.of(column.number(), column.name(), builtIn ? column.typeOid() : TypeOid.TEXT));
-    }
-    return outline;
+    return Outlines.hasRowsOf(known.tracked.get(state.id()).storage(), state)
+        && Outlines.columns(state)
+            .equals(Outlines.columns(known.relations.get(state.id()).allColumns()));
   }
 }

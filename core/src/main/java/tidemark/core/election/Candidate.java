@@ -28,7 +28,7 @@ public final class Candidate {
   private static final int DEMOTED_SILENCES = 3;
 
   private final String self;
-  private final List<String> rivals;
+  private List<String> rivals;
   private final ElectionTimeouts timeouts;
 
   /** The number of the latest term that this process has read from ZooKeeper. */
@@ -53,6 +53,11 @@ public final class Candidate {
     this.rivals = List.copyOf(rivals);
     this.timeouts = timeouts;
     directHeartbeatNanos = nowNanos;
+  }
+
+  /** A term that has begun keeps the rivals that it began with. */
+  public void setRivals(List<String> rivals) {
+    this.rivals = List.copyOf(rivals);
   }
 
   /** A demoted node takes over only what no other has taken; see {@link NodeComparison}. */

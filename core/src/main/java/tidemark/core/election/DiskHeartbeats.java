@@ -53,7 +53,7 @@ public final class DiskHeartbeats {
 
   public boolean isCurrent(long nowNanos) {
     return witnessed > 0
-        && (answered.size() == witnesses || nowNanos - firstAnswerNanos >= PATIENCE_NANOS)
+        && (answered.size() >= witnesses || nowNanos - firstAnswerNanos >= PATIENCE_NANOS)
         && found >= witnessed
         && found <= witnessed + MOST_UNWITNESSED;
   }

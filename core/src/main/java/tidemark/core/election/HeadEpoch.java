@@ -1,19 +1,19 @@
 package tidemark.core.election;
 
 import java.util.List;
+import tidemark.core.log.QueuesId;
 
 /** The fencing token of a head, which the shards' fence must equal. */
 public final class HeadEpoch {
-  private static final long QUEUES_BITS = (1L << 30) - 1;
 
   private HeadEpoch() {}
 
   /**
    * New queues count again from one. Their random id keeps them from giving out the epoch of a head
-   * that was replaced, and still has a lease.
+   * that was replaced, and still has a lease. Those of a replan count on.
    */
   public static long of(long queues, long number) {
-    return ((queues & QUEUES_BITS) << 32) + number;
+    return (QueuesId.lineage(queues) << 32) + number;
   }
 
   /** Whether the same queues gave out both, so that the higher is the later. */

@@ -33,7 +33,12 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
      */
     REPLAY,
     /** A {@code FRAGMENT} for a {@code LOAD} that comes in a later transaction. */
-    LOAD_FRAGMENT
+    LOAD_FRAGMENT;
+
+    /** Whether it is a row that waits for no other channel, and that a rollback takes back. */
+    public boolean isPlain() {
+      return this == INSERT || this == UPDATE || this == DELETE;
+    }
   }
 
   /** Enough for the most channels that a plan can have. */

@@ -17,18 +17,18 @@ public enum VersionedFormat {
    * A message between nodes. In every version, the first byte is the version and the last four are
    * a checksum.
    */
-  MESSAGE(7, 7),
+  MESSAGE(8, 8),
   /** A frame in a queue. Like a message, it starts with its version and ends with a checksum. */
-  FRAME(5, 7),
+  FRAME(5, 8),
   /**
    * The values in ZooKeeper, and the functions on the source with the logical messages that they
    * write.
    */
-  STATE(5, 7),
+  STATE(5, 8),
   /** Tidemark's tables and functions on a copy or a head. */
-  LAYOUT(5, 7),
+  LAYOUT(5, 8),
   /** A node's data directory. */
-  FOLDER(5, 7);
+  FOLDER(5, 8);
 
   private final int oldest;
   private final int written;

@@ -76,7 +76,7 @@ public record PromotionChoice(boolean atLastWhole, Set<String> without) {
         .collect(Collectors.joining());
   }
 
-  /** As it is typed into a shell. */
+  /** The option that gives this table up, quoted for a shell. */
   public static String option(String table) {
     return "--without-table "
         + (table.matches("\\w[\\w.]*") ? table : "'" + table.replace("'", "'\\''") + "'");

@@ -25,7 +25,10 @@ public final class ReducedCatalog {
 
   private final Catalog source;
 
-  /** As asked for. {@link #reductions} adds those that follow from {@link #omittedTypes}. */
+  /**
+   * The reductions that were asked for. {@link #reductions} adds those that follow from {@link
+   * #omittedTypes}.
+   */
   private final Map<Integer, Reduction> requested;
 
   /** Each with the error that the server gave for it, or for a type that it is built from. */

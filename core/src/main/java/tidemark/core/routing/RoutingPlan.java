@@ -53,6 +53,11 @@ public record RoutingPlan(Lsn since, int channels, int shards, Map<Integer, List
         : List.of(chosen.get(Math.floorMod(table.id(), chosen.size())));
   }
 
+  /** The same routing, for the transactions that commit above another LSN. */
+  public RoutingPlan from(Lsn lsn) {
+    return new RoutingPlan(lsn, channels, shards, slices);
+  }
+
   /** Whether both plans put each of the table's rows on the same one of a site's shards. */
   public boolean placesAlike(RoutingPlan other, Table table, int shardsOfSite) {
     return shardsOf(table, shardsOfSite).equals(other.shardsOf(table, shardsOfSite));

@@ -28,6 +28,9 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
 
   private static final int MAX_TURN_CHANNELS = 256;
 
+  /** More turns beside a schema change would take the processors from the change itself. */
+  private static final int MAX_LASTING_TURNS = 2;
+
   /** Roughly what it takes a connection to write a table for the first time. */
   private static final long PLANNING_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -67,14 +70,17 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
    * Divides channels into runs of neighbours with about the same work, one for each turn.
    *
    * @param mayWait whether to leave out what is too little for a turn
+   * @param free how many of its connections have no turn
    */
-  List<List<C>> divide(List<C> ready, boolean mayWait) {
+  List<List<C>> divide(List<C> ready, boolean mayWait, int free) {
     List<List<C>> runs = new ArrayList<>();
     List<C> sharing = new ArrayList<>();
     long turnEffort = turnEffort();
     long left = 0;
+    // Turns beside a schema change last as long as that does, so no channel may be left for later.
+    boolean lasting = ready.stream().anyMatch(channel -> channel.passesBarrier);
     for (C channel : ready) {
-      if (channel.needsOwnTurn() || channel.readyEffort() >= turnEffort) {
+      if (channel.needsOwnTurn() || (!lasting && channel.readyEffort() >= turnEffort)) {
         runs.add(List.of(channel));
       } else {
         sharing.add(channel);
@@ -82,7 +88,9 @@ final class ChannelGroup<C extends ScheduledChannel<?>> {
       }
     }
     long turns = Math.round((double) left / turnEffort);
-    if (turns == 0 && mayWait) {
+    if (lasting) {
+      turns = Math.min(turns, Math.min(MAX_LASTING_TURNS, free - runs.size()));
+    } else if (turns == 0 && mayWait) {
       return runs;
     }
     for (int from = 0; from < sharing.size(); turns--) {

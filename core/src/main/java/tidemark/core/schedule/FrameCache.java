@@ -3,9 +3,7 @@ package tidemark.core.schedule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
@@ -22,9 +20,6 @@ import tidemark.core.log.QueueOffset;
 public final class FrameCache {
   /** More comes from a backlog, where the time of a flush does not matter. */
   private static final int MAX_TENTATIVE_BYTES = 64 << 10;
-
-  private static final Set<Change.Kind> PLAIN_KINDS =
-      EnumSet.of(Change.Kind.INSERT, Change.Kind.UPDATE, Change.Kind.DELETE);
 
   private record Entry(Frame frame, boolean isPlain) {}
 
@@ -120,7 +115,7 @@ public final class FrameCache {
         return false;
       }
       for (Change change : part.changes()) {
-        if (!PLAIN_KINDS.contains(change.kind())) {
+        if (!change.kind().isPlain()) {
           return false;
         }
       }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.PendingChange;
 import tidemark.core.apply.Worker;
 import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.DurableWatermark;
@@ -95,6 +96,9 @@ public class ScheduledChannel<H> {
 
   /** During a tentative turn, where its frames begin. All before them are committed. */
   Optional<QueueOffset> tentativeFrom = Optional.empty();
+
+  /** As of the last dispatch, its next turn may write past the barrier at which it waits. */
+  boolean passesBarrier;
 
   final BacklogBatch backlogBatch = new BacklogBatch();
   long lastTurn;
@@ -343,11 +347,29 @@ public class ScheduledChannel<H> {
     return isClaimed() && worker().writesEarlyNext(limitAndEnd.applyLimit());
   }
 
+  final boolean makesSchemaChange() {
+    return isClaimed() && worker().makesSchemaChange();
+  }
+
+  final boolean hasPipelinedSchemaChange() {
+    return !pipeline.isEmpty() && makesSchemaChange();
+  }
+
+  final boolean mayWriteBeside(PendingChange change) {
+    return isClaimed()
+        && consecutiveFailures == 0
+        && (pipeline.isEmpty() || hasPipelinedSchemaChange())
+        && !hasForgotten
+        && worker().waitsFor(change)
+        && !worker().hasLargeBody();
+  }
+
   /** After a failure, or with work that its frames do not measure. */
   final boolean needsOwnTurn() {
     return consecutiveFailures > 0
         || crowdedOut > 2
         || writesEarlyNext()
+        || makesSchemaChange()
         || (isClaimed() && (hasForgotten || worker().hasLargeBody() || hasStagedWork()));
   }
 
@@ -360,7 +382,7 @@ public class ScheduledChannel<H> {
 
   /** An estimate of the work that a turn could do now; see {@link Batch#effort}. */
   final long readyEffort() {
-    return !isClaimed() || worker().isAtBarrier() ? 0 : waitingEffort();
+    return !isClaimed() || (worker().isAtBarrier() && !passesBarrier) ? 0 : waitingEffort();
   }
 
   /** An estimate of the work that has not been committed. It may be asked during a turn. */

@@ -2,7 +2,6 @@ package tidemark.core.schema;
 
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * A kind of object that a value can refer to by OID and print by name, as {@code regclass} does.
@@ -30,9 +29,11 @@ public enum ObjectKind {
 
   /** The kinds whose names a value of this type can print. */
   public static Set<ObjectKind> printedBy(int type, NestedTypes types) {
-    return types.builtInsOf(type).stream()
-        .flatMap(builtIn -> printedByBuiltIn(builtIn).stream())
-        .collect(Collectors.toCollection(() -> EnumSet.noneOf(ObjectKind.class)));
+    Set<ObjectKind> kinds = EnumSet.noneOf(ObjectKind.class);
+    for (int builtIn : types.builtInsOf(type)) {
+      kinds.addAll(printedByBuiltIn(builtIn));
+    }
+    return kinds;
   }
 
   /** Whether a value of this type holds one of the OID alias types. */

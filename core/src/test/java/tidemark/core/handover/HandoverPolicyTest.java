@@ -34,6 +34,27 @@ class HandoverPolicyTest {
   }
 
   @Test
+  void aLostConnectionNeedsNoWalsenderUnlessItKeepsHappening() {
+    Lsn delivered = new Lsn(100);
+    for (int loss = 0; loss < HandoverPolicy.EXCUSED_LOSSES; loss++) {
+      policy.tookOver(Lsn.ZERO, 0);
+      assertThat(policy.excuseLostConnection(delivered, 1)).isTrue();
+      assertThat(policy.walsenderStarted(1))
+          .contains(new HandoverPolicy.NextTry(Duration.ZERO, Lsn.ZERO));
+    }
+    assertThat(policy.status().fallbacks()).isZero();
+
+    policy.tookOver(Lsn.ZERO, 0);
+    assertThat(policy.excuseLostConnection(delivered, 1)).isFalse();
+    assertThat(policy.excuseLostConnection(delivered, HandoverPolicy.STABLE_RUN.toNanos()))
+        .isTrue();
+
+    policy.turnOff("a difference");
+    assertThat(policy.excuseLostConnection(delivered, 1)).isFalse();
+    assertThat(policy.walsenderStarted(1)).isEmpty();
+  }
+
+  @Test
   void theWalsenderIsLeftToPassUndecodableWal() {
     HandoverPolicy.Candidate ready = new HandoverPolicy.Candidate(Lsn.ZERO, Lsn.MAX, true);
     policy.tookOver(Lsn.ZERO, 0);

@@ -2,14 +2,18 @@ package tidemark.core.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.MovedRowWait;
+import tidemark.core.apply.PendingChange;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.StoredTags;
 import tidemark.core.apply.TagRange;
@@ -61,6 +65,12 @@ final class ApplyAssignment extends Node {
     final Optional<List<Optional<Rows.Version>>> found;
 
     private final List<Runnable> waiters = new ArrayList<>();
+
+    /** The tables whose rows are written only after a schema change. */
+    Set<Integer> heldBack = Set.of();
+
+    Runnable onceExecuted = () -> {};
+    boolean isBeside;
     boolean hasEnded;
     boolean hasCommitted;
 
@@ -130,6 +140,7 @@ final class ApplyAssignment extends Node {
   private List<Channel> channels = List.of();
   private Scheduler<Channel> scheduler;
   private final List<OpenBatch> awaitingGate = new ArrayList<>();
+  private final Map<PendingChange, Transaction> changing = new HashMap<>();
   private AssignmentLimit latest;
   private Optional<AssignmentProgress> reported = Optional.empty();
 
@@ -318,7 +329,7 @@ final class ApplyAssignment extends Node {
     Transaction transaction;
     try {
       sharing.forEach(this::read);
-      transaction = fill(sharing, sharing.stream().map(ApplyAssignment::limitOf).toList());
+      transaction = fill(turn, sharing.stream().map(ApplyAssignment::limitOf).toList());
     } catch (ProblemException | IllegalStateException e) {
       if (sharing.stream().allMatch(this::holds)) {
         quarantineOrThrow(e);
@@ -329,6 +340,10 @@ final class ApplyAssignment extends Node {
       return;
     }
     scheduler.boundFrames(turn, nanos());
+    if (turn.beside().isPresent()) {
+      commitAfter(turn.beside().get(), turn, transaction);
+      return;
+    }
     boolean inVain = isInVain(sharing, transaction);
     if (sharing.stream().anyMatch(own -> givesUpRow(own) || (own.lacksFrames && !holds(own)))) {
       after(1, () -> fail(turn));
@@ -337,14 +352,59 @@ final class ApplyAssignment extends Node {
       finish(turn, 0);
     } else {
       commit(turn, transaction);
+      transaction.batch.steps().forEach(step -> announce(step, transaction));
     }
+  }
+
+  /** The server holds no lock for the change until it arrives, so it may then make less. */
+  private void announce(StagedChanges.Step step, Transaction transaction) {
+    if (step instanceof StagedChanges.MakeSchemaChange make
+        && !transaction.hasEnded
+        && !copy.stage().releasedBy(make).isEmpty()) {
+      List<StagedChanges.Barrier> run = copy.stage().releasedBy(make);
+      PendingChange change = copy.stage().pendingFor(make);
+      transaction.onceExecuted =
+          () -> {
+            if (copy.stage().barrierState(run.get(run.size() - 1).name())
+                != StagedChanges.BarrierState.OVER) {
+              change.end(false);
+            }
+          };
+      transaction.waiters.add(0, () -> change.end(transaction.hasCommitted));
+      changing.put(change, transaction);
+      scheduler.changeBegan(change, nanos());
+    }
+  }
+
+  private void commitAfter(PendingChange change, Turn<Channel> turn, Transaction transaction) {
+    transaction.onceEnded(() -> ended(turn, transaction, 0));
+    if (cluster.sabotage() == Sabotage.SCHEMA_CHANGE_NOT_AWAITED) {
+      send(transaction);
+      return;
+    }
+    changing
+        .get(change)
+        .onceEnded(
+            () -> {
+              if (!isOfThisSession(turn)) {
+                transaction.end(false);
+              } else if (change.hasCommitted()) {
+                world.reachIf(
+                    transaction.batch.effort() > 0, Rare.ROWS_WRITTEN_BESIDE_A_SCHEMA_CHANGE);
+                send(transaction);
+              } else {
+                world.reach(Rare.BATCH_ROLLED_BACK_WITH_A_SCHEMA_CHANGE);
+                turn.channels().forEach(Channel::restart);
+                finish(turn, 0);
+              }
+            });
   }
 
   private void writeBeforeGate(Turn<Channel> turn) {
     TentativeBatch tentative = new TentativeBatch(turn.channels());
     OpenBatch open;
     try {
-      open = new OpenBatch(tentative, fill(turn.channels(), tentative.limits()));
+      open = new OpenBatch(tentative, fill(turn, tentative.limits()));
     } catch (ProblemException | IllegalStateException e) {
       if (turn.channels().stream().allMatch(this::holds)) {
         throw e;
@@ -502,7 +562,7 @@ final class ApplyAssignment extends Node {
     int channel = Change.senderOf(handover);
     return (copy.shard.holds(channel) ? List.of(copy) : copy.site.copies)
         .stream()
-            .filter(each -> each.shard.holds(channel) && each.isBuilt())
+            .filter(each -> each.shard.holds(channel) && each.hasPresentPlan())
             .filter(each -> each.answers(cluster.network(), host))
             .map(each -> each.sender(handover))
             .toList();
@@ -568,10 +628,12 @@ final class ApplyAssignment extends Node {
     return all;
   }
 
-  private Transaction fill(List<Channel> sharing, List<ApplyLimit> limits) {
+  private Transaction fill(Turn<Channel> turn, List<ApplyLimit> limits) {
+    List<Channel> sharing = turn.channels();
     Channel first = sharing.get(0);
     collectPipelined(first);
-    Catalog catalog = copy.stage().catalogAt(Lsn.MAX).catalog();
+    Catalog catalog =
+        turn.beside().map(PendingChange::catalog).orElse(copy.stage().catalogAt(Lsn.MAX).catalog());
     Batch batch =
         new Batch(catalog, catalog.tablesById(), copy.stage().quarantined(), batchLimit());
     List<CopyServer.Step> steps = new ArrayList<>();
@@ -579,7 +641,14 @@ final class ApplyAssignment extends Node {
       ApplyLimit limit = limits.get(steps.size());
       long effort = batch.effort();
       ChannelProgress next =
-          own.worker().fill(batch, limit, new Staging(), cluster.scenario().batchBytes());
+          own.worker()
+              .fill(batch, limit, new Staging(), cluster.scenario().batchBytes(), turn.beside());
+      if (turn.beside().isPresent()) {
+        read(own);
+        next =
+            own.worker()
+                .fill(batch, limit, new Staging(), cluster.scenario().batchBytes(), turn.beside());
+      }
       own.filled(batch, next, batch.effort() - effort);
       steps.add(new CopyServer.Step(own.id, rowOf(own), next));
     }
@@ -588,9 +657,20 @@ final class ApplyAssignment extends Node {
         cluster.sabotage() != Sabotage.WRITE_AHEAD_BLINDLY
             && !first.pipelinedWithRowsOf(batch).isEmpty();
     world.reachIf(waits, Rare.BATCH_WAITED_FOR_ITS_ROWS);
-    boolean ahead = !waits && !first.pipelined().isEmpty();
-    return new Transaction(
-        batch, steps, ahead ? Optional.of(copy.rows().foundBy(batch.writes())) : Optional.empty());
+    boolean ahead = turn.beside().isPresent() || (!waits && !first.pipelined().isEmpty());
+    Set<Integer> heldBack = turn.beside().map(PendingChange::changedTables).orElse(Set.of());
+    Transaction transaction =
+        new Transaction(
+            batch, steps, ahead ? Optional.of(foundBy(batch, heldBack)) : Optional.empty());
+    transaction.heldBack = heldBack;
+    transaction.isBeside = turn.beside().isPresent();
+    return transaction;
+  }
+
+  private List<Optional<Rows.Version>> foundBy(Batch batch, Set<Integer> heldBack) {
+    return copy.rows()
+        .foundBy(
+            batch.writes().stream().filter(each -> !heldBack.contains(each.table().id())).toList());
   }
 
   /** In some scenarios a batch has one table and a few changes, so that it ends within parts. */
@@ -616,11 +696,13 @@ final class ApplyAssignment extends Node {
   private boolean execute(Transaction sent) {
     CopyServer.Step first = sent.steps.get(0);
     if (sent.found.isPresent() && copy.holds(first.channel(), first.seen())) {
-      world.reach(Rare.BATCH_WRITTEN_AHEAD);
-      boolean same = sent.found.get().equals(copy.rows().foundBy(sent.batch.writes()));
+      world.reachIf(!sent.isBeside, Rare.BATCH_WRITTEN_AHEAD);
+      boolean same = sent.found.get().equals(foundBy(sent.batch, sent.heldBack));
       DurableOnce.require(same, "a batch", "was written ahead of a change to its rows");
     }
-    return copy.commit(sent.batch, sent.steps);
+    boolean committed = copy.commit(sent.batch, sent.steps);
+    sent.onceExecuted.run();
+    return committed;
   }
 
   private void read(Channel own) {

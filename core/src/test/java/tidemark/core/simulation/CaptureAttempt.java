@@ -52,6 +52,7 @@ final class CaptureAttempt extends Node {
   private Lsn floor;
   private Router routerAtTick;
   private boolean ticking;
+  private Optional<Replanning> replanning = Optional.empty();
   private final boolean pushes = world.percent(70);
 
   private CaptureAttempt(Node leadership, long attempt, Runnable onFailure) {
@@ -59,10 +60,11 @@ final class CaptureAttempt extends Node {
     this.attempt = attempt;
     this.onFailure = onFailure;
     settings = cluster.nextCaptureSettings();
-    channels = cluster.scenario().channels();
+    channels = cluster.plan().channels();
     walRelease = new WalReleasePolicy(cluster.scenario().redundantQueues());
     meter = new Throttles.Meter(cluster, ends);
     queues.all().forEach(queue -> unacknowledged.add(new ArrayDeque<>()));
+    queues.predecessor().ifPresent(it -> unnoted = it.end().unnoted());
     cluster.captureStarted(this);
   }
 
@@ -87,6 +89,22 @@ final class CaptureAttempt extends Node {
   void fail() {
     kill();
     onFailure.run();
+  }
+
+  boolean isLatest() {
+    return attempt == cluster.zooKeeper().capture.latestEpoch();
+  }
+
+  /** The operator asks for a replan. */
+  void replan() {
+    if (capture != null && !isReplanning()) {
+      replanning = Optional.of(new Replanning(this, capture));
+      replanning.get().poll();
+    }
+  }
+
+  private boolean isReplanning() {
+    return replanning.filter(Node::isAlive).isPresent();
   }
 
   private void start() {
@@ -122,7 +140,7 @@ final class CaptureAttempt extends Node {
     world.reachIf(queues.manifests().begin().frames() > 0, Rare.MANIFESTS_TRIMMED_BEFORE_RECOVERY);
     world.reachIf(
         !own.stream().allMatch(watermarks.lowest()::covers), Rare.QUEUE_AHEAD_OF_GATE_AT_RECOVERY);
-    boolean latest = attempt == cluster.zooKeeper().capture.latestEpoch();
+    boolean latest = isLatest();
     if (latest) {
       cluster.recoveredGate().recovered(watermarks.lowest());
     }
@@ -142,7 +160,7 @@ final class CaptureAttempt extends Node {
     Capture.Input subject =
         new Capture.Input(
             schema.archivedAt(watermarks.lowest().lsn()),
-            cluster.scenario().plan(),
+            cluster.plan(),
             schema,
             (commit, catalog, changes) -> schema.archive(commit, catalog),
             this::hasRows,
@@ -184,7 +202,7 @@ final class CaptureAttempt extends Node {
   }
 
   /** It ticks only while something happens, to keep long runs cheap. */
-  private void wake() {
+  void wake() {
     if (!ticking) {
       ticking = true;
       after(world.between(TICK_MILLIS / 2, TICK_MILLIS * 3 / 2), this::tick);
@@ -293,10 +311,15 @@ final class CaptureAttempt extends Node {
         Rare.SOURCE_REPEATED_A_COMMIT);
     capture.unnoted().observe(event);
     meter.step(() -> capture.accept(event));
+    world.reachIf(capture.hasEnded(), Rare.QUEUES_ENDED_BEFORE_A_WITHDRAWN_COMMIT);
     cluster.source().noteRead(capture.read().lsn());
   }
 
   private boolean mayRead() {
+    if (capture.hasEnded()
+        || (isReplanning() && cluster.sabotage() == Sabotage.ROUTING_BARRIER_ALONE)) {
+      return false;
+    }
     Optional<Capture.Throttle> throttle = capture.throttle();
     throttle.ifPresent(
         why ->

@@ -17,7 +17,10 @@ import tidemark.core.controller.ClusterSpec;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
+import tidemark.core.log.QueuesId;
 import tidemark.core.log.TimedLsn;
+import tidemark.core.replan.Replan;
+import tidemark.core.routing.RoutingPlan;
 
 /**
  * Everything that takes part in one run. The source, the queues, ZooKeeper and capture are at site
@@ -51,6 +54,7 @@ final class Cluster {
   private final RebuildsEnd rebuildsEnd = new RebuildsEnd();
 
   private RecoveredGate recoveredGate;
+  private RoutingPlan plan;
   private Queues queues;
   private ZooKeeper zooKeeper;
   private Role gate;
@@ -72,13 +76,16 @@ final class Cluster {
     this.world = world;
     this.scenario = scenario;
     this.sabotage = sabotage;
+    plan = scenario.plan();
     workload = new Workload(world, scenario, sabotage);
     source = new Source(world, history());
     network = new Network(world, scenario);
     manifests = scenario.capture().manifests();
     scenario.sites().forEach(layout -> sites.add(new Site(this, sites.size(), layout)));
     sites.forEach(site -> site.copies.forEach(copy -> copies.put(copy.host.name(), copy)));
-    queueHosts = hosts("queue", scenario.channels() + 1, 1);
+    queueHosts =
+        hosts(
+            "queue", 1 + (scenario.kind().replans() ? Scenario.MOST_CHANNELS : plan.channels()), 1);
     gateHosts = hosts("gate", scenario.candidates(), sites.size());
     captureHosts = hosts("capture", scenario.candidates(), 1);
     applyHosts = hosts("apply", scenario.applyNodesPerSite() * sites.size(), sites.size());
@@ -140,6 +147,29 @@ final class Cluster {
     firstCopies().forEach(copy -> copy.attachToNewQueues(start));
     copies().stream().filter(copy -> !copy.isAttached()).forEach(trimming::diskReplaced);
     startAll();
+  }
+
+  /** As {@code QueueSuccession}. ZooKeeper stays, and each copy joins when a gate reaches it. */
+  void replan(RoutingPlan next, Replan.Ready end) {
+    world.reach(Rare.REPLANNED);
+    world.trace(() -> "replanned at %s to %s".formatted(end.at(), next));
+    stopAll();
+    plan = next;
+    completeBeforeLoss = end.at().lsn().bits();
+    copies().forEach(copy -> copy.channels = copy.shard.channels(next.channels()));
+    history().reroute(next, end.at().lsn());
+    queues =
+        new Queues(
+            QueuesId.successor(queues.id(), ++lastQueuesId * 0x9E3779B97F4A7C15L),
+            queues.madeAt().max(end.at().lsn()),
+            emptyQueues(end.at()),
+            Optional.of(new Queues.Predecessor(queues.id(), end)));
+    zooKeeper.resyncedThrough = queues.madeAt();
+    startAll();
+  }
+
+  RoutingPlan plan() {
+    return plan;
   }
 
   /** Among restores, the source has restarted too: its slot is no further than the copies. */
@@ -300,15 +330,18 @@ final class Cluster {
   }
 
   private void makeQueues(long id, TimedLsn start) {
-    queues =
-        new Queues(
-            id,
-            new Lsn(history().end()),
-            queueHosts.stream().map(host -> new Queue(world, host, sabotage, start)).toList());
+    queues = new Queues(id, new Lsn(history().end()), emptyQueues(start), Optional.empty());
     zooKeeper = new ZooKeeper(world, zooKeeperHost);
     zooKeeper.resyncedThrough = queues.madeAt();
     restoredBeforeAResync = false;
     hasOldQueues = false;
+  }
+
+  private List<Queue> emptyQueues(TimedLsn start) {
+    return queueHosts.stream()
+        .limit(plan.channels() + 1L)
+        .map(host -> new Queue(world, host, sabotage, start))
+        .toList();
   }
 
   private void startAll() {
@@ -398,7 +431,7 @@ final class Cluster {
   /** The true gate: the queues hold, or once held, every part up to here on their disks. */
   long completeThrough() {
     long complete = Long.MAX_VALUE;
-    for (int channel = 0; channel < scenario.channels(); channel++) {
+    for (int channel = 0; channel < plan.channels(); channel++) {
       TimedLsn watermark = queues.of(channel).durableEnd().watermark();
       complete = Math.min(complete, history().completeThrough(channel, watermark.lsn()));
     }
@@ -450,7 +483,7 @@ final class Cluster {
 
   ClusterSpec spec() {
     return new ClusterSpec(
-        scenario.channels(),
+        plan.channels(),
         1,
         SourceSchema.version(0, Lsn.ZERO, workload.schema().first()),
         sites.stream().map(Site::spec).toList(),

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
@@ -17,6 +18,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.publish.PublishProposal;
+import tidemark.core.replan.CopyStanding;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 
@@ -59,7 +61,10 @@ final class CopyServer extends Server {
 
   final Site site;
   final Shard shard;
-  final List<Integer> channels;
+
+  /** Its channels in the plan that is in force, which it may have yet to take up. */
+  List<Integer> channels;
+
   final Map<Host, ServerReopener.Row> siteNodes = new HashMap<>();
   final List<Node> rebuilds = new ArrayList<>();
   private final boolean needsPermission;
@@ -97,7 +102,7 @@ final class CopyServer extends Server {
     sabotage = cluster.sabotage();
     needsPermission = cluster.scenario().applyNodesNameSites() && site.isOneServer();
     channels = shard.channels(cluster.scenario().channels());
-    int quorum = sabotage == Sabotage.BARRIER_NOT_AWAITED ? 1 : channels.size();
+    IntSupplier quorum = () -> sabotage == Sabotage.BARRIER_NOT_AWAITED ? 1 : channels.size();
     rows = new Rows(world, disk);
     cutoffs = new CutoffTable(disk);
     stage =
@@ -191,6 +196,63 @@ final class CopyServer extends Server {
     numbers.clear();
     numbers.put(Column.QUEUES, cluster.queues().id());
     sync();
+  }
+
+  /** As {@code ReplannedCopy.standingIn}. */
+  CopyStanding standing() {
+    List<ChannelProgress> all = progress.values().stream().map(ProgressRow::progress).toList();
+    Lsn known =
+        durable().lsn().max(new Lsn(Math.max(0, stage.catalogAt(Lsn.MAX).since().bits() - 1)));
+    Lsn taken =
+        all.stream().map(it -> it.applied().max(it.resolved()).lsn()).reduce(known, Lsn::max);
+    return new CopyStanding(
+        host.name(),
+        site.name,
+        shard.number(),
+        durable().lsn(),
+        Optional.of(taken).filter(unused -> all.stream().allMatch(it -> it.ordinal() == 0)),
+        sabotage == Sabotage.REPLAN_IGNORES_EARLY_WRITES ? 0 : stage.tags().countUncommitted());
+  }
+
+  /** As {@code ReplannedCopy.join}. */
+  void joinIfDue() {
+    Optional<TimedLsn> start =
+        cluster
+            .queues()
+            .predecessor()
+            .filter(it -> isBuilt() && it.id() == number(Column.QUEUES))
+            .map(it -> it.end().at())
+            .filter(
+                at ->
+                    standing().isExactlyAt(at.lsn())
+                        || sabotage == Sabotage.ANY_COPY_JOINS_A_REPLAN);
+    if (start.isEmpty()) {
+      return;
+    }
+    TimedLsn applied =
+        progress.values().stream()
+            .map(row -> row.progress().applied())
+            .reduce(TimedLsn.ZERO, TimedLsn::max);
+    ChannelProgress.Cursor cursor = ChannelProgress.Cursor.start(QueueOffset.start(start.get()));
+    progress.clear();
+    channels.forEach(
+        channel ->
+            progress.put(
+                channel,
+                new ProgressRow(0, 0, new ChannelProgress(applied, 0, 0, start.get(), cursor))));
+    disk.begin();
+    stage.forgetChannels();
+    if (sabotage != Sabotage.REPLAN_IGNORES_EARLY_WRITES) {
+      stage.tags().revokeAll();
+    }
+    numbers.put(Column.QUEUES, cluster.queues().id());
+    revision++;
+    sync();
+  }
+
+  /** Whether it has a row for each of {@link #channels}. */
+  boolean hasPresentPlan() {
+    return cluster.queues().predecessor().isEmpty() ? isBuilt() : isAttached();
   }
 
   ProgressRow claim(int channel, long epoch) {
@@ -454,7 +516,7 @@ final class CopyServer extends Server {
     boolean isBeingRebuilt = rebuilds.stream().anyMatch(Node::isAlive);
     return new AwaitedRow.Peer(
         isBeingRebuilt,
-        isBuilt() && !isBeingRebuilt ? progress(channel).applied().lsn() : Lsn.ZERO);
+        hasPresentPlan() && !isBeingRebuilt ? progress(channel).applied().lsn() : Lsn.ZERO);
   }
 
   boolean isStalled(int channel) {
@@ -525,7 +587,9 @@ final class CopyServer extends Server {
 
   /** Where the channel's worker would go on reading after the worst possible crash. */
   Optional<QueueOffset> durableCursor(int channel) {
-    return Optional.ofNullable(synced.get(channel)).map(row -> row.progress().cursor().frame());
+    return Optional.ofNullable(synced.get(channel))
+        .filter(unused -> hasPresentPlan())
+        .map(row -> row.progress().cursor().frame());
   }
 
   Disk.Image snapshot() {

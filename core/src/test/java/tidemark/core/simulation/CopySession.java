@@ -89,6 +89,7 @@ final class CopySession {
             .endedBy(copy::sessions);
     call(
         () -> {
+          copy.joinIfDue();
           if (!copy.isAttached()) {
             return List.of(
                 new CopyEvent.FoundEmpty(name, "it is empty", copy.wasEmptiedWithAllShards()));

@@ -1,5 +1,6 @@
 package tidemark.core.simulation;
 
+import java.util.List;
 import tidemark.core.log.Lsn;
 
 /**
@@ -17,7 +18,7 @@ final class DurableOnce implements Promise {
   public void check(Cluster cluster, CopyServer copy) {
     Lsn consistent = copy.durable().lsn();
     replicated = replicated.max(consistent);
-    for (int channel : copy.channels) {
+    for (int channel : copy.hasPresentPlan() ? copy.channels : List.<Integer>of()) {
       Lsn applied = copy.progress(channel).applied().lsn();
       require(
           cluster.history().completeThrough(channel, applied) >= consistent.bits(),

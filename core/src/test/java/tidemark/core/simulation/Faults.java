@@ -17,6 +17,9 @@ final class Faults {
     world = cluster.world();
     isCluster = cluster.scenario().kind().isCluster();
     meanGapMillis = isCluster ? world.oneOf(300, 900, 2500) : world.oneOf(30, 80, 250);
+    if (cluster.scenario().kind().replans()) {
+      replanAgainAndAgain();
+    }
     List<Runnable> all = new ArrayList<>(pipelineFaults());
     if (isCluster) {
       all.addAll(clusterFaults());
@@ -46,6 +49,19 @@ final class Faults {
     }
     while (kinds.isEmpty()) {
       all.stream().filter(kind -> world.percent(percent)).forEach(kinds::add);
+    }
+  }
+
+  /** Goes on beside the faults. */
+  private void replanAgainAndAgain() {
+    int gap = world.between(0, isCluster ? 2500 : 250);
+    if (world.now() + gap < cluster.scenario().faultMillis()) {
+      world.after(
+          gap,
+          () -> {
+            cluster.latestAttempt().ifPresent(attempt -> attempt.run(attempt::replan));
+            replanAgainAndAgain();
+          });
     }
   }
 

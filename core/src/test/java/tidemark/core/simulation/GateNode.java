@@ -123,7 +123,7 @@ final class GateNode extends Node {
   }
 
   void serveCapture(GateLink link, CaptureAttempt capture) {
-    CapturePartition whole = CapturePartition.whole(cluster.scenario().channels());
+    CapturePartition whole = CapturePartition.whole(cluster.plan().channels());
     captureLinks.add(link.atGate);
     link.atGate.open(
         () -> {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.controller.CatalogVersion;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueuesId;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 
@@ -128,7 +129,7 @@ final class HeadServer extends Server {
     }
   }
 
-  /** New queues begin the fencing tokens again. */
+  /** New queues begin the fencing tokens again, unless they are those of a replan. */
   void adopt(Queues queues) {
     if (!belongsTo(queues)) {
       lease = Optional.empty();
@@ -145,7 +146,7 @@ final class HeadServer extends Server {
   }
 
   boolean belongsTo(Queues queues) {
-    return state.queues() == queues.id();
+    return QueuesId.lineage(state.queues()) == QueuesId.lineage(queues.id());
   }
 
   void gateConnected(Connection session) {

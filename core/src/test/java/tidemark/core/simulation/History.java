@@ -12,19 +12,22 @@ import java.util.TreeSet;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Router;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 
 /** The source's log, and the truth: every row's values after every commit. */
 final class History {
   private final TimedLsn start;
-  private final Router router;
+  private Router router;
   private final List<LogRecord> log = new ArrayList<>();
   private final NavigableMap<Long, Map<RowId, Values>> states = new TreeMap<>();
   private final NavigableMap<Long, Long> commitStarts = new TreeMap<>();
+  private final NavigableMap<Long, Set<RowId>> writes = new TreeMap<>();
   private final List<NavigableSet<Long>> parts = new ArrayList<>();
   private final Map<RowId, Integer> channels = new HashMap<>();
   private final Map<Integer, Long> firstClosed = new HashMap<>();
   private int largestRowBytes;
+  private boolean knowsChannels = true;
 
   private final Scenario scenario;
 
@@ -34,8 +37,29 @@ final class History {
     router = new Router(catalog, scenario.plan());
     copied.forEach((row, values) -> noteSize(row.with(values).sizeBytes()));
     states.put(start.lsn().bits(), new TreeMap<>(copied));
-    for (int channel = 0; channel < scenario.channels(); channel++) {
+    reroute(scenario.plan(), start.lsn());
+  }
+
+  /** The commits above this LSN go by another plan, and no channel needs an earlier one. */
+  void reroute(RoutingPlan plan, Lsn since) {
+    router = new Router(router.catalog(), plan);
+    channels.clear();
+    parts.clear();
+    for (int channel = 0; channel < plan.channels(); channel++) {
       parts.add(new TreeSet<>());
+    }
+    writes.tailMap(since.bits(), false).forEach(this::route);
+  }
+
+  /** From now on, only the rows themselves can show that a change is missing. */
+  void forgetChannels() {
+    knowsChannels = false;
+    parts.forEach(Set::clear);
+  }
+
+  private void route(long commit, Set<RowId> written) {
+    if (knowsChannels) {
+      written.forEach(row -> parts.get(channelOf(row)).add(commit));
     }
   }
 
@@ -55,9 +79,8 @@ final class History {
   void committed(Set<RowId> written, Map<RowId, Values> state) {
     states.put(end(), new TreeMap<>(state));
     commitStarts.put(end(), log.get(log.size() - 1).start());
-    for (RowId row : written) {
-      parts.get(channelOf(row)).add(end());
-    }
+    writes.put(end(), Set.copyOf(written));
+    route(end(), written);
   }
 
   /** The transaction that is about to commit closes the table. */

@@ -10,6 +10,9 @@ import tidemark.core.log.TimedLsn;
 final class InStep implements Promise {
   @Override
   public void check(Cluster cluster, CopyServer copy) {
+    if (!copy.hasPresentPlan()) {
+      return;
+    }
     MaxSkew skew = cluster.scenario().skew();
     TimedLsn ahead = TimedLsn.ZERO;
     TimedLsn behind = TimedLsn.MAX;

@@ -15,6 +15,8 @@ enum Sabotage {
   NO_WORKER_FENCE,
   /** A schema change is made as soon as one channel has come to its barrier. */
   BARRIER_NOT_AWAITED,
+  /** A batch that is written beside a schema change does not wait for its commit. */
+  SCHEMA_CHANGE_NOT_AWAITED,
   /** A batch is written ahead of those before it, whatever rows they share. */
   WRITE_AHEAD_BLINDLY,
 
@@ -83,6 +85,14 @@ enum Sabotage {
   OPEN_BEFORE_ROWS_ARE_SAFE,
   /** New queues begin at the first shard's oldest catalog, wherever the other shards are. */
   NEW_QUEUES_FOR_THE_FIRST_SHARD,
+  /**
+   * The routing changes at a barrier, and open transactions keep their chunks on the old channels.
+   */
+  ROUTING_BARRIER_ALONE,
+  /** A replan leaves rows that were written early to the channel that has their old number. */
+  REPLAN_IGNORES_EARLY_WRITES,
+  /** A copy takes up a new plan wherever it stands, as after a return with an old disk. */
+  ANY_COPY_JOINS_A_REPLAN,
   /** A resync does not name its queues, so it ends although its rows were lost with them. */
   RESYNC_OUTLIVES_ITS_QUEUES,
   /** A resync ends although its queues have gone back to before its rows. */

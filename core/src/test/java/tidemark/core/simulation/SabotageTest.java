@@ -24,6 +24,7 @@ class SabotageTest {
   static List<Arguments> sabotage() {
     return List.of(
         arguments(Sabotage.NO_GATE, Waits.class, PIPELINE),
+        arguments(Sabotage.SCHEMA_CHANGE_NOT_AWAITED, CatchesUp.class, PIPELINE),
         arguments(Sabotage.COMMIT_BEFORE_THE_GATE, Waits.class, PIPELINE),
         arguments(Sabotage.WATERMARK_BEFORE_SYNC, RecoveredGate.class, PIPELINE),
         arguments(Sabotage.WATERMARK_BEFORE_SYNC, DurableOnce.class, PIPELINE),
@@ -64,6 +65,9 @@ class SabotageTest {
         arguments(Sabotage.NO_REOPENING_WITHOUT_GATE, AnswersWhenCutOff.class, CLUSTER),
         arguments(Sabotage.ANY_COPY_VOUCHES, ReadsNeverGoBack.class, CLUSTER),
         arguments(Sabotage.OLD_MEMORY_VOUCHES, ReadsNeverGoBack.class, CLUSTER),
+        arguments(Sabotage.ROUTING_BARRIER_ALONE, DurableOnce.class, Scenario.Kind.REPLANS),
+        arguments(Sabotage.REPLAN_IGNORES_EARLY_WRITES, DurableOnce.class, Scenario.Kind.REPLANS),
+        arguments(Sabotage.ANY_COPY_JOINS_A_REPLAN, Whole.class, Scenario.Kind.CLUSTER_REPLANS),
         arguments(Sabotage.NO_REBUILD, CatchesUp.class, CLUSTER),
         arguments(Sabotage.NEW_QUEUES_FOR_THE_FIRST_SHARD, Whole.class, RESTORES),
         arguments(Sabotage.RESYNC_OUTLIVES_ITS_QUEUES, ClosedTables.class, RESTORES),

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
 import tidemark.core.election.ElectionTimeouts;
@@ -41,6 +42,7 @@ record Scenario(
     int faultMillis,
     boolean hugeValues) {
   static final int TABLES = 3;
+  static final int MOST_CHANNELS = 6;
   static final Duration NEVER = Duration.ofDays(1);
   private static final int PLENTY = 1 << 28;
 
@@ -78,10 +80,18 @@ record Scenario(
     /** As {@link #PIPELINE}, with inserts that are logged and then wait on the unique index. */
     KEY_WAITS,
     /** As {@link #RESTORES}, but any disks go back, each to an image of another time. */
-    SOME_DISKS;
+    SOME_DISKS,
+    /** As {@link #CUTOFFS}, and the channels are planned anew again and again. */
+    REPLANS,
+    /** The same for {@link #CLUSTER}. */
+    CLUSTER_REPLANS;
+
+    boolean replans() {
+      return this == REPLANS || this == CLUSTER_REPLANS;
+    }
 
     boolean hasCutoffs() {
-      return this == CUTOFFS || this == CLUSTER_CUTOFFS;
+      return this == CUTOFFS || this == REPLANS || this == CLUSTER_CUTOFFS;
     }
 
     boolean restores() {
@@ -91,6 +101,7 @@ record Scenario(
     boolean isCluster() {
       return this == CLUSTER
           || this == CLUSTER_CUTOFFS
+          || this == CLUSTER_REPLANS
           || restores()
           || this == REBUILDS
           || this == SPARES;
@@ -169,8 +180,8 @@ record Scenario(
    */
   private static Duration drawGiveUp(World world, Kind kind) {
     return switch (kind) {
-      case PIPELINE, SAVEPOINTS, SPARES, CUTOFFS, KEY_WAITS -> NEVER;
-      case CLUSTER, CLUSTER_CUTOFFS ->
+      case PIPELINE, SAVEPOINTS, SPARES, CUTOFFS, KEY_WAITS, REPLANS -> NEVER;
+      case CLUSTER, CLUSTER_CUTOFFS, CLUSTER_REPLANS ->
           world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
       case RESTORES, REQUESTS, SOME_DISKS, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
@@ -204,9 +215,29 @@ record Scenario(
     Map<Integer, List<Integer>> slices = new TreeMap<>();
     for (int table = 1; table <= TABLES; table++) {
       IntStream slice = IntStream.range(0, world.between(1, 3));
-      slices.put(table, slice.mapToObj(i -> world.between(0, channels - 1)).toList());
+      slices.put(
+          table,
+          slice
+              .mapToObj(i -> world.between(0, channels - 1))
+              .collect(Collectors.toCollection(ArrayList::new)));
     }
     return new RoutingPlan(Lsn.ZERO, channels, shards, slices);
+  }
+
+  /** A plan that leaves every row on its shard. */
+  static RoutingPlan drawSuccessor(World world, RoutingPlan old) {
+    int shards = old.shards();
+    int rows = world.between(1, MOST_CHANNELS / shards);
+    if (shards == 1) {
+      return drawPlan(world, rows, 1);
+    }
+    Map<Integer, List<Integer>> slices = new TreeMap<>(old.slices());
+    slices.replaceAll(
+        (table, channels) ->
+            channels.stream()
+                .map(it -> world.between(0, rows - 1) * shards + it % shards)
+                .toList());
+    return new RoutingPlan(Lsn.ZERO, rows * shards, shards, slices);
   }
 
   int channels() {

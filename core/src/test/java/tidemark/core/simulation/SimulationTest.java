@@ -38,6 +38,8 @@ class SimulationTest {
       case SPARES -> 100;
       case REQUESTS -> 200;
       case CUTOFFS -> 500;
+      case REPLANS -> 1000;
+      case CLUSTER_REPLANS -> 300;
       case CLUSTER_CUTOFFS -> 100;
     };
   }

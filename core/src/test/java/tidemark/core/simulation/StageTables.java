@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.apply.AwaitedRow;
+import tidemark.core.apply.PendingChange;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.StoredTags;
 import tidemark.core.controller.CatalogVersion;
@@ -57,7 +59,7 @@ final class StageTables implements StagedChanges {
   private final BiConsumer<SchemaChange.Cutoff, Lsn> cutoffs;
 
   /** How many channels must have come to a barrier. */
-  private final int quorum;
+  private final IntSupplier quorum;
 
   /** The commits of which a fault has dropped a moved row. Not on the disk. */
   private final Set<Lsn> dropped = new HashSet<>();
@@ -72,7 +74,7 @@ final class StageTables implements StagedChanges {
       Rows rows,
       SourceSchema schema,
       BiConsumer<SchemaChange.Cutoff, Lsn> cutoffs,
-      int quorum,
+      IntSupplier quorum,
       Sabotage sabotage) {
     this.cutoffs = cutoffs;
     this.quorum = quorum;
@@ -134,7 +136,8 @@ final class StageTables implements StagedChanges {
       return BarrierState.OVER;
     }
     boolean complete =
-        arrivals.values().stream().filter(each -> each.barrier() == barrier).count() >= quorum;
+        arrivals.values().stream().filter(each -> each.barrier() == barrier).count()
+            >= quorum.getAsInt();
     world.reachIf(!complete, Rare.BARRIER_WAITED);
     return complete ? BarrierState.COMPLETE : BarrierState.GATHERING;
   }
@@ -216,10 +219,23 @@ final class StageTables implements StagedChanges {
     }
   }
 
-  private void applySchemaChange(MakeSchemaChange step) {
-    if (barrierState(step.run().get(0).name()) != BarrierState.COMPLETE) {
-      return;
-    }
+  /** The barriers that the step would release as a group, if it were made now. */
+  List<Barrier> releasedBy(MakeSchemaChange step) {
+    return barrierState(step.run().get(0).name()) == BarrierState.COMPLETE
+            && quarantined().isEmpty()
+        ? step.run().subList(0, groupOf(step).size())
+        : List.of();
+  }
+
+  PendingChange pendingFor(MakeSchemaChange step) {
+    List<SchemaChangeGroup.Member> group = groupOf(step);
+    return new PendingChange(
+        releasedBy(step),
+        SchemaChangeGroup.changedTables(catalogAt(Lsn.MAX).catalog(), group),
+        group.get(group.size() - 1).outcome().catalog());
+  }
+
+  private List<SchemaChangeGroup.Member> groupOf(MakeSchemaChange step) {
     int common = arrivals.values().stream().mapToInt(Arrive::runLength).min().orElseThrow();
     SchemaChangeGroup group = new SchemaChangeGroup(catalogAt(Lsn.MAX).catalog(), 100);
     int joined = 0;
@@ -227,7 +243,14 @@ final class StageTables implements StagedChanges {
         && group.offer(changeAt(step.run().get(joined)), step.run().get(joined).commit())) {
       joined++;
     }
-    List<Barrier> run = step.run().subList(0, Math.max(1, joined));
+    return group.members();
+  }
+
+  private void applySchemaChange(MakeSchemaChange step) {
+    if (barrierState(step.run().get(0).name()) != BarrierState.COMPLETE) {
+      return;
+    }
+    List<Barrier> run = step.run().subList(0, Math.max(1, groupOf(step).size()));
     world.reachIf(
         !run.get(0).commit().equals(run.get(run.size() - 1).commit()),
         Rare.BARRIER_RUN_SPANNED_COMMITS);
@@ -305,6 +328,13 @@ final class StageTables implements StagedChanges {
         disk.remove(handovers, name);
       }
     }
+  }
+
+  /** {@code rechannel.sql}. */
+  void forgetChannels() {
+    find(id -> id.stream() > StagedChanges.missedStream(0)).forEach(id -> disk.remove(chunks, id));
+    List.copyOf(arrivals.keySet()).forEach(channel -> disk.remove(arrivals, channel));
+    List.copyOf(awaited.keySet()).forEach(channel -> disk.remove(awaited, channel));
   }
 
   boolean isEmpty() {

@@ -71,7 +71,7 @@ final class Throttles implements Promise {
     void step(Runnable call) {
       burst = 0;
       call.run();
-      long headers = HEADER_BYTES * (cluster.scenario().channels() + 3L);
+      long headers = HEADER_BYTES * (cluster.plan().channels() + 3L);
       require(burst, settings.flushBytes() + largestItem(cluster) + headers, "bytes were held");
     }
 
@@ -82,7 +82,7 @@ final class Throttles implements Promise {
 
     void acknowledged(Frame frame) {
       unacknowledged -= frame.sizeBytes();
-      queued += frame.queue() < cluster.scenario().channels() ? frame.sizeBytes() : 0;
+      queued += frame.queue() < cluster.plan().channels() ? frame.sizeBytes() : 0;
     }
 
     void applied(long bytes) {
@@ -93,7 +93,7 @@ final class Throttles implements Promise {
       require(unacknowledged, settings.unacknowledgedBytes(), "bytes are unacknowledged");
       long unapplied = queued - applied;
       boolean again = false;
-      for (QueueOffset end : recovered.subList(0, cluster.scenario().channels())) {
+      for (QueueOffset end : recovered.subList(0, cluster.plan().channels())) {
         unapplied += end.bytes();
         again |= !read.covers(end.watermark());
       }

@@ -219,7 +219,10 @@ class EarlyWritesTest {
             replication.assertSameAfter("UPDATE big SET v = v + 7 WHERE k <= 100");
             open.execute("UPDATE big SET v = v + 2 WHERE k % 3 = 0; COMMIT");
           }
-          replication.assertSame();
+          // A change of decoder would send the open transaction again.
+          eventually(
+              () -> assertThat(replication.run().log()).contains("physical decoder takes over"));
+          replication.assertSameAfter("UPDATE big SET v = v + 1 WHERE k = 1");
           try (OpenTransaction open =
               rig.begin(
                   "BEGIN; INSERT INTO big VALUES (0, 'debit'); UPDATE big SET v = v + 1 WHERE k > 0")) {
@@ -233,7 +236,7 @@ class EarlyWritesTest {
             open.execute("UPDATE big SET v = v * 2 WHERE k > 20000; COMMIT");
             replication.assertSame();
             assertThat(replica.rows(row))
-                .as("a row that was written before the new capture")
+                .as(() -> "a row from before the new capture\n" + replication.cluster().logTails())
                 .isNotEmpty();
           }
         });

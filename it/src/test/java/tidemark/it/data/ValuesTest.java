@@ -1,6 +1,7 @@
 package tidemark.it.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Schemas.KEYED;
 import static tidemark.it.fixture.Schemas.setDefaults;
 
@@ -249,8 +250,12 @@ class ValuesTest {
         open.execute("ROLLBACK");
         replication.assertSame();
         assertThat(replication.replica().value("SELECT count(*) FROM t")).isEqualTo("20001");
-        assertThat(replication.replica().value("SELECT count(*) FROM tidemark_data.stage"))
-            .isEqualTo("0");
+        assertThat(replication.replica().rows("SELECT FROM tidemark_data.stage WHERE channel >= 0"))
+            .isEmpty();
+        eventually(
+            () ->
+                assertThat(replication.replica().rows("SELECT FROM tidemark_data.stage"))
+                    .isEmpty());
       }
     }
   }

@@ -33,6 +33,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.WalReaders;
 
 /** The event trigger believes no setting, name or lock that an ordinary role can make (rule 17). */
 class HostileDdlTest {
@@ -288,7 +289,7 @@ class HostileDdlTest {
     try (WatchedSource source = WatchedSource.on(server);
         OpenTransaction stranger = asMallory(source)) {
       stranger.execute("SET application_name = 'tidemark physical %s'".formatted(source.name()));
-      assertThat(SourceObjects.isBeingRead(source.session(), source.name())).isFalse();
+      assertThat(WalReaders.isBeingRead(source.session(), source.name())).isFalse();
       DatabaseUri replica = DatabaseUri.parse("postgresql://nowhere");
       assertThat(SourceObjects.isIdleAndFor(source.session(), source.name(), replica)).isTrue();
     }

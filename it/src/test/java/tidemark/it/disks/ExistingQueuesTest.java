@@ -102,7 +102,13 @@ class ExistingQueuesTest {
                   .replaceAll("\\bone\\b", "two")
                   .replaceAll("port = " + node.port() + "\\b", "port = " + scratch.reservePorts()));
       finish(Commands.start(scratch, "certs", List.of("certs", "--config=" + copy)), 0);
-      for (String command : List.of("check", "destroy --yes", "node --name=two")) {
+      for (String command :
+          List.of(
+              "check",
+              "destroy --yes",
+              "node --name=two",
+              "reload --yes",
+              "retire replica --yes")) {
         List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
         arguments.add("--config=" + copy);
         assertThat(finish(Commands.start(scratch, arguments.get(0), arguments), 2))

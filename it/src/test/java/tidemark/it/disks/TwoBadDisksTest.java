@@ -187,7 +187,7 @@ class TwoBadDisksTest {
       cluster.nodes().forEach(ChildProcess::kill);
       replication.source().execute("INSERT INTO t VALUES (2)");
 
-      List.of("queue2", "queue3").forEach(cluster::remove);
+      List.of("queue2", "queue3").forEach(cluster::removeDead);
       cluster.nodes().forEach(ChildProcess::restart);
 
       awaitRows(replication, replication.replica());

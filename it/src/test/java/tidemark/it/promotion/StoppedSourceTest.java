@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.Copies;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -275,8 +276,23 @@ class StoppedSourceTest {
       String count = "SELECT count(*) FROM postings";
       replication.awaitRows(spare, count, source.value(count));
       assertThat(replication.replica().value(count)).isNotEqualTo(source.value(count));
-      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 1))
-          .contains("has been promoted", "take the site out");
+      String storage =
+          "SELECT '%s'::regclass::oid".formatted(Copies.currentTable(spare, "postings"));
+      String before = spare.value(storage);
+      assertThat(finish(replication.cluster().command("resync", "--all", "--yes"), 0))
+          .contains("Site spare becomes the first");
+      assertThat(spare.value(storage)).isNotEqualTo(before);
+      assertThat(replication.replica().value(count)).isEqualTo("0");
+
+      replication.run().kill();
+      Replication.awaitUnreadSlot(source);
+      replication.awaitRows(
+          spare,
+          "SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name ^@ 'tidemark'");
+      new Disk(replication.cluster().dataFolder("run")).erase();
+      source.execute("INSERT INTO postings VALUES (gen_random_uuid())");
+      replication.run().restart();
+      replication.awaitRows(spare, count, source.value(count));
     }
   }
 

@@ -8,12 +8,15 @@ import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.it.fixture.PlannedPromotions;
@@ -93,18 +96,31 @@ class SwitchoverTest {
 
   @SideBySide
   @Test
-  void theOldestReleaseSwitchesToTheNewestAndIsAsItWasAfterTheWayBack() {
+  void theOldestReleaseSwitchesToTheNewestAndIsAsItWasAfterTheWayBack() throws IOException {
     try (Postgres older = Servers.small(Postgres.Version.OLDEST);
         Postgres newer = Servers.small(Postgres.Version.NEWEST)) {
       Database first = ShopWorkload.shop(older.createDatabase("shop"));
       Database second = newer.createDatabase("shop");
-      first.execute("CREATE TABLE drafts AS SELECT 7 AS n", "CALL trade(1)", MAKE_LARGE_OBJECTS);
+      first.execute(
+          """
+          CREATE TYPE stage AS ENUM ('rough'); CREATE FUNCTION points(stage) RETURNS int LANGUAGE sql RETURN 7;
+          CREATE TABLE drafts (id serial, stage stage, n int DEFAULT points('rough')); INSERT INTO drafts DEFAULT VALUES;
+          ALTER TABLE drafts ADD loud text DEFAULT shout('draft');
+          CREATE DOMAIN known AS int NOT NULL; CREATE TABLE tallies (id known PRIMARY KEY, others known[])
+          """,
+          "CALL trade(1)",
+          MAKE_LARGE_OBJECTS);
       List<String> largeObjects = first.rows(LARGE_OBJECTS);
       // The replica's WAL has to be moved past the source's.
       skipWal(first);
       try (Replication replication =
           Replication.between(
-              first, second, cluster -> cluster.set("exclude", "[\"public.drafts\"]"))) {
+              first,
+              second,
+              cluster ->
+                  cluster
+                      .set("exclude", "[\"public.drafts\"]")
+                      .plan(Map.of("public.orders", "1")))) {
         LocalCluster cluster = replication.cluster();
         replication.catchUp();
         List<String> schema = first.rows(SCHEMA);
@@ -146,7 +162,10 @@ class SwitchoverTest {
         assertThat(back.path("verify").asText()).isEqualTo("same");
         assertThat(first.rows(SCHEMA)).containsExactlyInAnyOrderElementsOf(schema);
         assertThat(first.rows(FILES)).isEqualTo(files);
-        assertThat(first.value("SELECT days, (TABLE drafts) FROM counter")).isEqualTo("4|7");
+        assertThat(first.value("SELECT days, (SELECT n FROM drafts) FROM counter"))
+            .isEqualTo("4|7");
+        assertThat(first.value("INSERT INTO drafts DEFAULT VALUES RETURNING id")).isEqualTo("2");
+        assertThat(refusal(first, "INSERT INTO tallies VALUES (1, '{NULL}')")).isEqualTo("23502");
         assertThat(first.rows(LARGE_OBJECTS)).isEqualTo(largeObjects);
         assertThat(second.rows(TRACES_OF_LARGE_OBJECTS)).isEmpty();
         first.execute("CALL trade(5)");
@@ -155,8 +174,35 @@ class SwitchoverTest {
         assertThat(second.consistentLsn().orElseThrow()).isGreaterThan(seen);
         assertThat(refusal(second, "CALL tidemark.wait_for_lsn('FF/0', '10 ms')"))
             .isEqualTo("57014");
+        assertANewDataDirectoryWaitsForAConversion(replication, first, second);
+
+        replication.run().stop();
+        eventually(() -> assertThat(first.rows("SELECT FROM pg_stat_replication")).isEmpty());
+        finish(cluster.command("destroy", "--yes"), 0);
+        assertThat(first.rows("SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark'"))
+            .isEmpty();
+        assertThat(first.rows(SCHEMA)).containsExactlyInAnyOrderElementsOf(schema);
       }
     }
+  }
+
+  /** The record is set back to where a conversion that is killed leaves it. */
+  private static void assertANewDataDirectoryWaitsForAConversion(
+      Replication replication, Database primary, Database replica) throws IOException {
+    String setPhase =
+        "UPDATE tidemark.switchover SET value = replace(value, '\"%s\"', '\"%s\"') WHERE name = 'state'";
+    replication.run().kill();
+    primary.execute(setPhase.formatted("DONE", "OPEN"));
+    PathUtils.delete(replication.cluster().dataFolder("run"));
+    int logged = replication.run().log().length();
+    replication.run().restart();
+    eventually(
+        () ->
+            assertThat(replication.run().log().substring(logged))
+                .contains("waiting for the switchover"));
+
+    primary.execute(setPhase.formatted("OPEN", "DONE"), "CALL trade(6)");
+    assertFollows(replica, primary, "TABLE counter");
   }
 
   @SideBySide
@@ -174,6 +220,14 @@ class SwitchoverTest {
           ALTER TABLE orders ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON orders TO teller USING (id < 4);
           CREATE TABLE rates AS SELECT 5 AS rate; CREATE DOMAIN percent AS int CHECK (VALUE <= 100);
           CREATE VIEW totals AS SELECT count(*) FROM orders; GRANT SELECT ON orders, totals TO teller
+          """,
+          // Enough for a tree of groups on a replica, and for two sessions to start the stream.
+          """
+          CREATE TABLE days (day int PRIMARY KEY, mood mood) PARTITION BY RANGE (day);
+          DO $$ BEGIN FOR n IN 1..80 LOOP
+            EXECUTE format('CREATE TABLE day_%1$s PARTITION OF days FOR VALUES FROM (%1$s) TO (%1$s + 1)', n);
+          END LOOP; END $$;
+          INSERT INTO days SELECT generate_series(1, 80), 'calm'
           """);
       try (LocalCluster cluster =
           Replication.usual(LocalCluster.between(first.uri(), second))
@@ -195,7 +249,10 @@ class SwitchoverTest {
         assertThat(report.path("resynced").toString()).isEqualTo("[\"public.notes\"]");
 
         second.execute("INSERT INTO orders DEFAULT VALUES; UPDATE orders SET mood = 'cross'");
+        second.execute("UPDATE days SET mood = 'cross' WHERE day % 2 = 0");
         for (Database replica : List.of(first, risk)) {
+          assertFollows(replica, second, "TABLE days ORDER BY day");
+          assertFollows(replica, second, "SELECT mood FROM days WHERE day = 50");
           assertFollows(
               replica, second, "SELECT *, (TABLE totals), (TABLE notes) FROM orders ORDER BY id");
           assertThat(valueAs("teller", replica, "SELECT count(*) FROM orders")).isEqualTo("3");
@@ -217,6 +274,48 @@ class SwitchoverTest {
           assertThat(refusal(replica, "SET ROLE teller; TABLE orders")).isEqualTo("42501");
         }
         assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aDatabaseOfAnOrdinaryRoleSwitchesOverAndBackWithItsTypesInSchemaPublic() {
+    try (Postgres server = Servers.small(Postgres.Version.DEFAULT)) {
+      Database first = server.createDatabase("first");
+      Database second = server.createDatabase("second");
+      first.execute(
+          """
+          CREATE ROLE app; ALTER DATABASE first OWNER TO app; SET ROLE app;
+          CREATE TYPE mood AS ENUM ('calm', 'cross'); CREATE TABLE orders (id int PRIMARY KEY, mood mood);
+          INSERT INTO orders VALUES (1, 'calm'); RESET ROLE
+          """);
+      second.execute(
+          "ALTER SCHEMA public OWNER TO CURRENT_USER; ALTER DATABASE second OWNER TO app");
+      try (Replication replication = Replication.between(first, second, usual -> usual)) {
+        LocalCluster cluster = replication.cluster();
+        replication.catchUp();
+        List<String> schema = first.rows(SCHEMA);
+
+        JsonNode over = json(finish(cluster.command("switchover", "--yes", "--json"), 0));
+        assertThat(over.path("verify").asText()).isEqualTo("same");
+        second.execute("UPDATE orders SET mood = 'cross'");
+        assertFollows(first, second, "TABLE orders");
+
+        finish(cluster.command("switchover", "--yes"), 0);
+        assertThat(first.rows(SCHEMA)).containsExactlyInAnyOrderElementsOf(schema);
+        assertThat(
+                first.value(
+                    "SELECT nspowner::regrole, obj_description(oid, 'pg_namespace') FROM pg_namespace WHERE nspname = 'public'"))
+            .isEqualTo("pg_database_owner|standard public schema");
+        first.execute("INSERT INTO orders VALUES (2, 'calm')");
+        assertFollows(second, first, "TABLE orders ORDER BY id");
+
+        // A cut-off hides no other obstacle.
+        first.execute("CREATE PUBLICATION feed", "SELECT tidemark_cutoff.create('monday')");
+        assertFollows(second, first, "TABLE orders ORDER BY id");
+        assertThat(finish(cluster.command("switchover", "--dry-run"), 1))
+            .contains("keeps cut-offs: monday", "has publications: feed");
       }
     }
   }
@@ -248,19 +347,14 @@ class SwitchoverTest {
     assertThat(rowsOnceOpen(replica, query)).isEqualTo(primary.rows(query));
   }
 
-  /**
-   * The first answer counts. Until then a table may be being copied, or a site that has just opened
-   * may not know the source's roles.
-   */
+  /** The first answer counts. Until then a table may be being copied. */
   private static List<String> rowsOnceOpen(Database replica, String query) {
     return await()
         .pollInSameThread()
         .dontCatchUncaughtExceptions()
         .atMost(Replication.TIMEOUT)
         .ignoreExceptionsMatching(
-            e ->
-                e.getCause() instanceof SQLException cause
-                    && cause.getSQLState().matches("40001|42501"))
+            e -> e.getCause() instanceof SQLException cause && "40001".equals(cause.getSQLState()))
         .until(() -> replica.rows(query), rows -> true);
   }
 }

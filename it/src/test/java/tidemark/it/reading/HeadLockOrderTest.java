@@ -35,6 +35,7 @@ class HeadLockOrderTest {
   void nothingUnderAViewIsLockedBeforeIt() throws SQLException {
     Pairing pairing = Pairing.OLD_TO_NEW_SHARDS;
     Database source = Servers.newDatabase(pairing.from);
+    source.execute("CREATE TABLE teams (id int PRIMARY KEY)");
     source.execute("CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1)");
     try (Pairing.Running running =
         pairing.start(source, cluster -> cluster.set("apply.evict-after", "\"600s\""))) {
@@ -53,6 +54,21 @@ class HeadLockOrderTest {
         assertThat(held).containsExactly("0");
       }
       replication.assertSame();
+      noViewIsKeptWhileAnotherIsWaitedFor(replication);
     }
+  }
+
+  /** The reader of the second view may want the first next, and both would then wait. */
+  private static void noViewIsKeptWhileAnotherIsWaitedFor(Replication replication)
+      throws SQLException {
+    try (Connection reader = replication.replica().connect();
+        Statement reading = reader.createStatement()) {
+      reading.execute("BEGIN; COMMENT ON VIEW users IS NULL");
+      replication
+          .source()
+          .execute("ALTER TABLE teams ADD city text; ALTER TABLE users ADD age int");
+      eventually(() -> assertThat(replication.replica().rows(LOCKS + HELD)).containsExactly("0"));
+    }
+    replication.assertSame();
   }
 }

@@ -1,12 +1,14 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +159,53 @@ class LongTransactionTest {
       one.execute("COMMIT");
       other.execute("COMMIT");
       replication.assertSameAfter("UPDATE t SET pad = 'z' WHERE k < 10");
+    }
+  }
+
+  /** Each file is far below the size at which a compaction would insist. */
+  @SideBySide
+  @Test
+  void aSmallTableThatHasCooledDownShrinksAndAPinKeepsItsRows() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, round int, pad text)",
+        "INSERT INTO t SELECT k, 0, repeat('x', 1900) FROM generate_series(1, 50) k");
+    try (Postgres server = Servers.small(Postgres.Version.V15);
+        Replication replication = Replication.between(source, server.createDatabase("replica"));
+        Connection first = replication.replica().connect();
+        Statement old = first.createStatement();
+        Connection second = replication.replica().connect();
+        Statement pinned = second.createStatement()) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      String current = Copies.currentTable(replica, "t");
+      String kilobytes =
+          "SELECT %s(pg_relation_size('"
+              + current
+              + "'), pg_relation_size('"
+              + Copies.undoTable(replica, "t")
+              + "')) >> 10";
+      pinned.execute("SELECT tidemark.pin()");
+      old.execute(BEGIN);
+      for (int round = 1; round <= 2; round++) {
+        replication.assertSameAfter(
+            "INSERT INTO t SELECT k, 0, repeat('y', 1900) FROM generate_series(51, 2000) k");
+        replication.assertSameAfter("DELETE FROM t WHERE k > 50; UPDATE t SET round = " + round);
+      }
+      assertThat(Integer.parseInt(replica.value(kilobytes.formatted("least")))).isGreaterThan(4000);
+      old.execute("COMMIT");
+
+      // A table has to stay sparse for most of a minute, and a try that is too slow is put off.
+      await()
+          .atMost(Duration.ofMinutes(10))
+          .pollInterval(Duration.ofMillis(1700))
+          .until(
+              () -> {
+                replica.execute("VACUUM " + current); // Sooner than autovacuum would.
+                return Integer.parseInt(replica.value(kilobytes.formatted("greatest"))) < 1000;
+              });
+      assertThat(value(pinned, "SELECT count(*) || ' ' || sum(round) FROM t")).isEqualTo("50 0");
+      replication.assertSameAfter("UPDATE t SET round = 3");
     }
   }
 

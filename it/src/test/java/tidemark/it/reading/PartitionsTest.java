@@ -165,6 +165,59 @@ class PartitionsTest {
     replication.awaitRows(replica, indexes, "6|0");
   }
 
+  @Test
+  void aLargeParentLocksFewPartitionsAndGivesTheSameRowsEitherWay() throws SQLException {
+    try (Replication replication =
+        Replication.of(
+            """
+            CREATE TABLE days (day int PRIMARY KEY, v varchar(9)) PARTITION BY RANGE (day);
+            CREATE TABLE rest PARTITION OF days DEFAULT;
+            DO $$ BEGIN FOR i IN 0..59 LOOP
+              EXECUTE format('CREATE TABLE d%s PARTITION OF days FOR VALUES FROM (%s) TO (%s)', i, 2 * i - 20, 2 * i - 18);
+            END LOOP; END $$;
+            INSERT INTO days SELECT i, i FROM generate_series(-22, 99) i; GRANT SELECT ON days TO pg_monitor
+            """)) {
+      assertSameOnEachDay(replication);
+      try (Connection connection = replication.replica().connect();
+          Statement reader = connection.createStatement()) {
+        reader.execute("BEGIN; SET ROLE pg_monitor");
+        assertThat(answer(reader, "SELECT v FROM days WHERE day = 9")).isEqualTo("9");
+        assertThat(
+                answer(
+                    reader,
+                    "SELECT count(*) < 40 FROM pg_locks WHERE pid = pg_backend_pid() AND relation::regclass::text ~ '[.]current_'"))
+            .isEqualTo("t");
+      }
+      assertSameOnEachDay(
+          replication,
+          "DROP TABLE d0; ALTER TABLE days DETACH PARTITION d20; INSERT INTO d20 VALUES (9, 'gone')",
+          "CREATE TABLE d60 PARTITION OF days FOR VALUES FROM (100) TO (102); INSERT INTO days VALUES (100, 'new')",
+          "TRUNCATE d30; ALTER TABLE days ALTER v TYPE text, ADD w int DEFAULT 1");
+      replication.assertSameAfter("ALTER TABLE d5 ENABLE ROW LEVEL SECURITY");
+      replication.awaitRows(
+          replication.replica(),
+          "SELECT FROM pg_views WHERE viewname ^@ 'group_' AND definition ~ 'versions_d5_'");
+    }
+  }
+
+  /** A query that compares the key goes by the tree, and one for all rows by the flat union. */
+  private static void assertSameOnEachDay(Replication replication, String... changes)
+      throws SQLException {
+    replication.source().execute(changes);
+    replication.awaitOpen();
+    try (Connection source = replication.source().connect();
+        Statement onSource = source.createStatement();
+        Connection replica = replication.replica().connect();
+        Statement onReplica = replica.createStatement()) {
+      for (int day = -23; day <= 102; day++) {
+        String query =
+            "SELECT array_agg(days ORDER BY day) FROM days"
+                + (day == -23 ? "" : " WHERE day = " + day);
+        assertThat(answer(onReplica, query)).as(query).isEqualTo(answer(onSource, query));
+      }
+    }
+  }
+
   private static void change(Replication replication, String ddl, String total) {
     replication.source().execute(ddl);
     replication.catchUp();

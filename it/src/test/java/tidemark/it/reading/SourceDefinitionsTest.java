@@ -132,6 +132,7 @@ class SourceDefinitionsTest {
       assertThat(answers(replica)).containsExactlyElementsOf(answers(source));
       assertThat(replica.value("SELECT bank.is_super()")).isEqualTo("f");
       namesWhatCannotBeCarried(replication);
+      triesAgainWithoutGrantingAgain(replica);
       letsNoGrantOfTheReplicasPastAPolicy(replica);
 
       replica.execute(
@@ -183,6 +184,20 @@ class SourceDefinitionsTest {
             assertThat(replication.cluster().status().path("warnings").toString())
                 .contains("view bank.places"));
     assertThat(finish(replication.cluster().command("check"), 0)).contains("view bank.places");
+  }
+
+  /** A user's GRANT fails beside any other change of the same catalog row. */
+  private static void triesAgainWithoutGrantingAgain(Database replica) {
+    String catalogRow = "SELECT xmin FROM pg_class WHERE oid = 'bank.vault'::regclass";
+    String lastTry =
+        "SELECT xmin FROM tidemark_data.followed WHERE wanted ->> 'name' = 'bank.vault'";
+    String row = replica.value(catalogRow);
+    String tried = replica.value(lastTry);
+
+    replica.execute("CREATE ROLE sd_late");
+
+    eventually(() -> assertThat(replica.value(lastTry)).isNotEqualTo(tried));
+    assertThat(replica.value(catalogRow)).isEqualTo(row);
   }
 
   private static void letsNoGrantOfTheReplicasPastAPolicy(Database replica) {

@@ -107,7 +107,12 @@ class RebuildTest {
           Statement open = connection.createStatement()) {
         try (Transfers load = new Transfers(replication)) {
           load.awaitProgress();
+          String declared =
+              "SELECT count(*) FROM pg_indexes WHERE tablename ^@ 'current_big_' AND indexname ^@ 'declared_'";
+          replication.replica().execute("SELECT tidemark.create_index('big', 'brin (k)')");
+          replication.awaitRows(replication.replica(), declared, "1");
           load.awaitProgressAfterEmptying(() -> lose(site.servers()));
+          replication.awaitRows(replication.replica(), declared, "1");
 
           Disk disk = new Disk(server.postgres().dataFolder());
           server.postgres().stop();

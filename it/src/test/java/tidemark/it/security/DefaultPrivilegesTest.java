@@ -59,7 +59,7 @@ class DefaultPrivilegesTest {
           "SELECT on tidemark.(promotion|promotion_step|ddl_depth) to pg_database_owner",
           "SELECT on tidemark.(status|closed_tables|channels|nodes|sites|copies) to pg_monitor",
           "EXECUTE on tidemark.guard_table to PUBLIC",
-          "EXECUTE on tidemark_data.departed_rows to \\w+",
+          "EXECUTE on tidemark_data.(departed_rows|members_planning) to \\w+",
           "EXECUTE on"
               + " tidemark.(uptime|is_vouched_for|is_wait_confirmed|find_cutoff|oldest_cutoff|require_direct_policies|require_chosen_state|require_unasked_reader|require_room|routines_planning|require_planned_routines|require_no_unguarded_change|pin)"
               + " to \\w+");

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.election.Quorum;
 import tidemark.it.fixture.Replication;
 import tidemark.lab.StartsEarly;
 import tidemark.lab.bank.Bank;
@@ -116,7 +117,13 @@ class StrangersTest {
           NodeConfig leader = leader(RawClient.PLAIN);
           byte[] session = ByteBuffer.allocate(45).putInt(12, 5000).putInt(24, 16).array();
           ByteBuffer follower = ByteBuffer.allocate(40).putInt(11).putLong(0).putInt(20);
-          follower.putLong(99).putInt(0x10000).putLong(0).putInt(-1);
+          // A server that is not in the list would be refused for any user.
+          Quorum quorum =
+              new Quorum(
+                  config.membersWith(NodeConfig.Role.COORDINATION).stream()
+                      .map(NodeConfig::name)
+                      .toList());
+          follower.putLong(quorum.ids().get(leader.name())).putInt(0x10000).putLong(0).putInt(-1);
           Map<Integer, byte[]> requests =
               Map.of(
                   worker.port(), statusRequest(),

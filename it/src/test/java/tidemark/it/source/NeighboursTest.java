@@ -71,6 +71,7 @@ class NeighboursTest {
           "SET LOCAL ROLE mallory; CREATE SCHEMA @000; CREATE PUBLICATION @000_7; CREATE VIEW @000.mine AS SELECT 1");
       String next = source.name() + "000";
       SourceObjects.install(
+          tidemark.node.base.postgres.Database.source(DatabaseUri.parse(source.database().uri())),
           source.session(),
           next,
           WatchedSource.SELECTION,

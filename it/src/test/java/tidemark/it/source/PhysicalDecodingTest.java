@@ -461,6 +461,24 @@ class PhysicalDecodingTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void checkCountsTheFreeWalsenders() throws SQLException {
+    try (Postgres server = Postgres.start(Map.of("max_wal_senders", "2", "fsync", "off"));
+        Scratch scratch = Scratch.create("check")) {
+      Database source = createSource(server, "CREATE TABLE t (k int PRIMARY KEY)");
+      List<String> check =
+          List.of("check", "--source=" + source.uri(), "--replica=" + Servers.newDatabase().uri());
+      try (Connection unused = source.connectToWalsender()) {
+        assertThat(finish(Commands.start(scratch, "one", check), 2))
+            .contains("fewer than two free walsenders");
+      }
+      eventually(() -> assertThat(source.rows("SELECT pid FROM pg_stat_replication")).isEmpty());
+      assertThat(finish(Commands.start(scratch, "two", check), 0))
+          .contains("Decoder logical", "max_wal_senders leaves 2 free");
+    }
+  }
+
   private static void assertLogicalBecause(Replication replication, String reason) {
     replication.assertSameAfter("INSERT INTO t DEFAULT VALUES");
     eventually(() -> assertThat(decoding(replication).path("reason").asText()).contains(reason));

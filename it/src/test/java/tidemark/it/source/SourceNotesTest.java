@@ -20,7 +20,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SourceNotes;
 import tidemark.node.io.source.SourceNotes.Note;
-import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceRemoval;
 
 /** The notes on the source, beside its other users. */
 class SourceNotesTest {
@@ -62,7 +62,7 @@ class SourceNotesTest {
           OpenTransaction.on(
               source.database(), "BEGIN; TABLE %s_notes.read_limit".formatted(source.name()))) {
         notes(scope, source).raise(Note.READ_LIMIT, new Lsn(7));
-        SourceObjects.removeEarlier(source.session(), "0123456789ab", Integer.MAX_VALUE);
+        SourceRemoval.removeEarlier(source.session(), "0123456789ab", Integer.MAX_VALUE);
         assertThat(source.database().rows("TABLE pg_event_trigger")).isEmpty();
       }
       source.remove();

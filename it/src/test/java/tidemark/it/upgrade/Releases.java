@@ -23,7 +23,9 @@ final class Releases implements AutoCloseable {
     /** Format 5. */
     FIRST("c980b8b9"),
     /** Format 6. */
-    SECOND("c97154d8");
+    SECOND("c97154d8"),
+    /** Format 7. */
+    THIRD("04c07c65");
 
     private final String commit;
 

@@ -269,9 +269,9 @@ class UpgradeTest {
         assertThat(replica.value("SELECT count(*) FROM accounts")).isEqualTo("200");
       }
       if (single && release != Release.FIRST) {
-        // Nothing says yet whether the function is that of the cut-off.
+        // Until format 7, nothing says yet whether the function is that of the cut-off.
         String report = "SET tidemark.as_of = eve; SELECT tidemark.consistent_lsn(); SELECT fee()";
-        assertThat(refusal(replica, report)).isEqualTo("40001");
+        assertThat(refusal(replica, report)).isEqualTo(release == Release.SECOND ? "40001" : "");
       }
       nodes.forEach(ChildProcess::kill);
     }

@@ -33,6 +33,19 @@ class CoreBenchTest {
   }
 
   @Test
+  void theBankDayRunsFromPostgresWithItsReadersAndItsStall() throws IOException {
+    try (LabRun bench =
+        LabRun.of(
+            TINY
+                + " --day --source postgres --seconds 3 --batch 0 --readers 2,1,1 --pin --stall 1")) {
+      JsonNode result = bench.json().at("/results/tidemark");
+      assertThat(result.get("violations").asInt(-1)).as("%s", result).isZero();
+      assertThat(result.at("/lag/reports/scans").asLong()).isPositive();
+      assertThat(result.at("/lag/samples")).isNotEmpty();
+    }
+  }
+
+  @Test
   void theGeneratorSendsItWithItsBatch() throws IOException {
     try (LabRun bench =
         LabRun.of(TINY + " --seconds 4 --time 0.1 --batch 2000 --phases lag,drain,queued")) {

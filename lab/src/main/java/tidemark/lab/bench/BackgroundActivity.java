@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,7 +27,8 @@ import tidemark.lab.rig.ResourceUsage;
 
 /**
  * Extra activity on a single-server replica during the lag phase: a pool of readers, a stalled
- * channel, and samples of disk and memory use.
+ * channel, and samples of disk and memory use. Only the generator has questions for such a pool;
+ * with PostgreSQL, the checker itself reads on as many connections.
  */
 final class BackgroundActivity implements AutoCloseable {
   private static final int SAMPLE_SECONDS = 5;
@@ -59,7 +61,7 @@ final class BackgroundActivity implements AutoCloseable {
 
   private final Database replica;
   private final Supplier<Map<String, ResourceUsage>> usageByRole;
-  private final ReaderPool readerPool;
+  private final Optional<ReaderPool> readerPool;
   private final ScheduledExecutorService clock = Executors.newScheduledThreadPool(2);
   private final List<Sample> samples = new ArrayList<>();
   private final long startNanos = System.nanoTime();
@@ -75,10 +77,13 @@ final class BackgroundActivity implements AutoCloseable {
     this.usageByRole = usageByRole;
     replica = servers.replica();
     readerPool =
-        checker.admit(
-            plan.readers(),
-            new ReaderPool.Target(replica.uri(), onPlainTables()),
-            ((GeneratorSource) servers.source()).questions());
+        servers.source() instanceof GeneratorSource generator
+            ? Optional.of(
+                checker.admit(
+                    plan.readers(),
+                    new ReaderPool.Target(replica.uri(), onPlainTables()),
+                    generator.questions()))
+            : Optional.empty();
     sampling = clock.scheduleAtFixedRate(this::sample, 0, SAMPLE_SECONDS, TimeUnit.SECONDS);
     long stallMillis = phases.length().toMillis() * 2 / 3;
     stalling = clock.schedule(() -> stall(plan.stall()), stallMillis, TimeUnit.MILLISECONDS);
@@ -90,7 +95,8 @@ final class BackgroundActivity implements AutoCloseable {
       if (!sampling.cancel(false)) {
         sampling.get();
       }
-      Map<String, Timings.Pair> readers = readerPool.finish();
+      Map<String, Timings.Pair> readers =
+          readerPool.isPresent() ? readerPool.get().finish() : Map.of();
       synchronized (samples) {
         return new Report(readers, List.copyOf(samples));
       }
@@ -102,7 +108,7 @@ final class BackgroundActivity implements AutoCloseable {
   @Override
   public void close() {
     clock.shutdownNow();
-    readerPool.close();
+    readerPool.ifPresent(ReaderPool::close);
   }
 
   /**

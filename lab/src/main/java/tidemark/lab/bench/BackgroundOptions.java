@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 import tidemark.lab.checker.ReaderPool;
+import tidemark.lab.workload.Readers;
 
 /** The options that give the lag phase {@link BackgroundActivity}. */
 final class BackgroundOptions {
   private static final List<Integer> NOBODY = List.of(0, 0, 0);
   private static final List<Integer> BANK_READERS = List.of(180, 18, 2);
+  private static final double READS_A_SECOND_FOR_EACH = 2;
 
   @Option(
       names = "--readers",
@@ -18,7 +20,7 @@ final class BackgroundOptions {
       hideParamSyntax = true,
       description =
           "Connections that look rows up, that add up and join, and that hold a snapshot, such as"
-              + " 180,18,2. Each read is timed against plain tables.")
+              + " 180,18,2. From the generator, each read is timed against plain tables.")
   List<Integer> readers = List.of();
 
   @Option(
@@ -47,8 +49,7 @@ final class BackgroundOptions {
 
   @Option(
       names = "--day",
-      description =
-          "The bank day: half an hour of the workload bank-day, with 200 readers and a stall.")
+      description = "The bank day: half an hour with the batch, 200 readers and a stall.")
   boolean day;
 
   boolean isWellFormed() {
@@ -58,15 +59,28 @@ final class BackgroundOptions {
         && reports >= 0;
   }
 
-  HeavyReports.Plan reports() {
-    return new HeavyReports.Plan(reports, Duration.ofSeconds(hold), pin);
+  /** With PostgreSQL, the readers that hold a snapshot are reports too. */
+  HeavyReports.Plan reports(boolean fromPostgres) {
+    int connections = reports + (fromPostgres ? counts().get(2) : 0);
+    return new HeavyReports.Plan(connections, Duration.ofSeconds(hold), pin);
+  }
+
+  /** With PostgreSQL, the other readers join the checker's. */
+  Readers addedTo(Readers usual) {
+    int more = counts().get(0) + counts().get(1);
+    return usual.paced(
+        usual.connections() + more, usual.perSecond() + more * READS_A_SECOND_FOR_EACH);
+  }
+
+  private List<Integer> counts() {
+    return !readers.isEmpty() ? readers : day ? BANK_READERS : NOBODY;
   }
 
   Optional<BackgroundActivity.Plan> plan() {
     if (readers.isEmpty() && stall.isEmpty() && !day) {
       return Optional.empty();
     }
-    List<Integer> counts = !readers.isEmpty() ? readers : day ? BANK_READERS : NOBODY;
+    List<Integer> counts = counts();
     return Optional.of(
         new BackgroundActivity.Plan(
             new ReaderPool.Size(

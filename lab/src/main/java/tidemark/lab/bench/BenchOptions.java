@@ -218,17 +218,27 @@ final class BenchOptions {
   @Option(names = "--json", description = "End with one line of JSON.")
   boolean json;
 
-  /** The workloads {@code core} and {@code bank-day} have other defaults. */
+  /** The workload {@code core} and the bank day have other defaults. */
   void imply(ParseResult given) {
+    if (background.day) {
+      implyDay(given);
+    }
     require(isCore() || !given.hasMatchedOption("--tables"), "--tables needs --workload core");
     if (isCore()) {
       tellers = given.hasMatchedOption("--tellers") ? tellers : 16;
       catchUp = given.hasMatchedOption("--catch-up") ? catchUp : 600;
     }
-    if (background.day) {
-      workload = given.hasMatchedOption("--workload") ? workload : "bank-day";
-      phases = given.hasMatchedOption("--phases") ? phases : EnumSet.of(Phase.LAG);
-      seconds = given.hasMatchedOption("--seconds") ? seconds : 1800;
+  }
+
+  private void implyDay(ParseResult given) {
+    boolean fromPostgres = source == Source.POSTGRES;
+    workload = given.hasMatchedOption("--workload") ? workload : fromPostgres ? "core" : "bank-day";
+    phases = given.hasMatchedOption("--phases") ? phases : EnumSet.of(Phase.LAG);
+    seconds = given.hasMatchedOption("--seconds") ? seconds : 1800;
+    if (fromPostgres) {
+      batch = given.hasMatchedOption("--batch") ? batch : 5_000_000;
+      peers = given.hasMatchedOption("--peers") ? peers : Set.of(Peer.NONE);
+    } else {
       replicaSettings.putIfAbsent("shared_buffers", "512MB");
     }
   }
@@ -248,8 +258,11 @@ final class BenchOptions {
     require(
         background.reports == 0 || source == Source.POSTGRES, "--reports needs --source postgres");
     require(
-        background.plan().isEmpty() || (source == Source.GENERATOR && layout().servers() == 1),
-        "--readers, --stall and --day need the generator, and a replica of one server");
+        background.plan().isEmpty() || layout().servers() == 1,
+        "--readers, --stall and --day need a replica of one server");
+    require(
+        background.plan().isEmpty() || peersToRun().isEmpty(),
+        "--readers, --stall and --day need --peers none");
     require(
         !phases.contains(Phase.DECODE) || phases.contains(Phase.DRAIN),
         "the decode phase needs the drain phase");
@@ -324,7 +337,7 @@ final class BenchOptions {
 
   /** The checker's, on a PostgreSQL source. */
   Readers readers() {
-    return isCore() ? CoreSchema.READERS : Readers.DEFAULT;
+    return background.addedTo(isCore() ? CoreSchema.READERS : Readers.DEFAULT);
   }
 
   private CoreSchema coreSchema() {
@@ -350,10 +363,13 @@ final class BenchOptions {
     return isCore() ? time : 1;
   }
 
-  /** Roughly the WAL that the lag phase writes. Beyond that, a server recycles its WAL files. */
+  /**
+   * Roughly the WAL that the lag phase writes. Beyond that, a server recycles its WAL files. A
+   * batch's share includes the copying of its rows, and the time by which it prolongs the phase.
+   */
   long lagWalBytes() {
     double transfers = phases.contains(Phase.LAG) ? bankLoad().rate() * (warmUp + seconds) : 0;
-    return (long) Math.min(8e9, (isCore() ? 2 : 1) * (1500 * transfers + 300.0 * batch));
+    return (long) Math.min(8e9, (isCore() ? 2 : 1) * (1500 * transfers + 800.0 * batch));
   }
 
   Workload generatorWorkload() {
@@ -378,7 +394,7 @@ final class BenchOptions {
         backlog,
         beforeBacklog,
         background.plan(),
-        background.reports(),
+        background.reports(source == Source.POSTGRES),
         batch > 0 && source == Source.POSTGRES,
         killCapture.map(Duration::ofSeconds),
         Duration.ofSeconds(catchUp));

@@ -114,7 +114,9 @@ final class BenchTable {
     LongSummaryStatistics undo =
         report.samples().stream().mapToLong(BackgroundActivity.Sample::undoMb).summaryStatistics();
     line("  undo MB, least / most", List.of(undo.getMin() + " / " + undo.getMax()));
-    line("Readers, mean / p99 ms", List.of("view", "plain", "ratio"));
+    if (!report.readers().isEmpty()) {
+      line("Readers, mean / p99 ms", List.of("view", "plain", "ratio"));
+    }
     report.readers().forEach(this::readers);
   }
 

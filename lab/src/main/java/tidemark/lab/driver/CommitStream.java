@@ -43,10 +43,13 @@ final class CommitStream implements AutoCloseable {
 
   /** {@code tables} are as in {@code CREATE PUBLICATION}, with the number as their one column. */
   static CommitStream start(Database source, String tables, CommitOrder listener) {
+    boolean hasStandby =
+        !source.value("SELECT current_setting('synchronized_standby_slots', true)").isEmpty();
     source.execute(
         "CREATE PUBLICATION %s FOR TABLE %s".formatted(NAME, tables)
             + " WITH (publish = 'insert', publish_via_partition_root)",
-        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slot(source)));
+        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput'%s)"
+            .formatted(slot(source), hasStandby ? ", failover => true" : ""));
     CommitStream stream = new CommitStream(source, listener);
     Thread thread = new Thread(stream::follow, "bank-commits");
     thread.setDaemon(true);

@@ -191,28 +191,33 @@ public final class LocalCluster implements AutoCloseable {
     writeConfigFile();
   }
 
-  /** Puts a new node in the place of a dead one in the cluster file, and starts it. */
-  public void replace(String dead, String name) {
-    List<ClusterShape.Node> all = new ArrayList<>(shape.nodes());
-    ClusterShape.Node old =
-        all.stream().filter(it -> it.name().equals(dead)).findAny().orElseThrow();
-    ClusterShape.Node node = new ClusterShape.Node(name, old.roles());
-    all.set(all.indexOf(old), node);
-    settings.keySet().removeIf(key -> key.startsWith("nodes." + dead + "."));
+  /** Takes a node out of the cluster file. Its process is left alone. */
+  public void remove(String name) {
+    unset("nodes." + name);
+    shape = new ClusterShape(shape.nodes().stream().filter(it -> !it.name().equals(name)).toList());
+  }
+
+  /** The same for a node that is dead, and is not to be started again. */
+  public void removeDead(String name) {
+    nodes.remove(name);
+    remove(name);
+  }
+
+  /** Adds a node to the cluster file, and starts it. */
+  public void add(ClusterShape.Node node) {
     settings.putAll(members(List.of(node)));
     writeConfigFile();
     nodes.put(
-        name,
-        ChildProcess.start(scratch, name, commandLine(jvmOptions, MAIN_CLASS, arguments(node))));
-    shape = new ClusterShape(all);
+        node.name(),
+        ChildProcess.start(
+            scratch, node.name(), commandLine(jvmOptions, MAIN_CLASS, arguments(node))));
+    shape = new ClusterShape(Stream.concat(shape.nodes().stream(), Stream.of(node)).toList());
   }
 
-  /** Takes a dead node out of the cluster file. */
-  public void remove(String dead) {
-    nodes.remove(dead);
-    settings.keySet().removeIf(key -> key.startsWith("nodes." + dead + "."));
+  /** Takes a section, such as {@code nodes.apply1}, out of the cluster file. */
+  public void unset(String section) {
+    settings.keySet().removeIf(key -> key.startsWith(section + "."));
     writeConfigFile();
-    shape = new ClusterShape(shape.nodes().stream().filter(it -> !it.name().equals(dead)).toList());
   }
 
   private void writeConfigFile() {

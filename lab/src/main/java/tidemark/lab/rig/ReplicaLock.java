@@ -53,9 +53,14 @@ public final class ReplicaLock implements AutoCloseable {
   }
 
   public boolean blocksAWorker() {
+    return blocks("tidemark apply");
+  }
+
+  /** Whether a session waits for it whose name begins so. */
+  public boolean blocks(String session) {
     return !replica
         .rows(
-            "SELECT FROM pg_stat_activity WHERE application_name LIKE 'tidemark apply%'"
+            "SELECT FROM pg_stat_activity WHERE application_name LIKE '%s%%'".formatted(session)
                 + " AND pg_blocking_pids(pid) @> ARRAY[%d]".formatted(pid))
         .isEmpty();
   }

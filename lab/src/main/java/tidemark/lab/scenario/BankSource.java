@@ -4,6 +4,9 @@ import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
+import tidemark.lab.driver.DrivenSource;
+import tidemark.lab.driver.Pace;
+import tidemark.lab.ledger.CoreLedger;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
@@ -12,14 +15,27 @@ import tidemark.lab.rig.Postgres;
  *
  * @param busy the bank that gets the load: the replicated one, or one in another database
  */
-record BankSource(Postgres server, Bank loaded, Bank busy) implements ScenarioSource {
+record BankSource(Postgres server, DrivenSource loaded, DrivenSource busy)
+    implements ScenarioSource {
+  static final String DATABASE = "bank";
+
   /** The rest of a {@code SELECT} from Tidemark's slot. */
   static final String SLOT =
       " FROM pg_replication_slots WHERE slot_name NOT LIKE 'bank_truth%' AND NOT temporary";
 
-  static BankSource open(Postgres server, ScenarioRequirements needs, long seed) {
+  static BankSource open(
+      Postgres server, Database database, ScenarioRequirements needs, long seed) {
     BankLoad load = BankLoad.of(seed, needs.scale.accounts(), BankLoad.Keys.SKEWED, needs.rate);
-    Database database = server.createDatabase("bank");
+
+    if (needs.coreSchema().isPresent()) {
+      DrivenSource core =
+          CoreLedger.open(
+              database,
+              needs.coreSchema().get(),
+              seed,
+              new Pace(needs.rate, needs.scale.pick(16, 2), needs.scale.pick(32, 1), 1));
+      return new BankSource(server, core, core);
+    }
     Bank bank =
         needs.hasStatements ? Bank.open(database, load, needs.batches) : Bank.open(database, load);
     Bank busy = needs.busyElsewhere ? Bank.open(server.createDatabase("elsewhere"), load) : bank;
@@ -53,7 +69,7 @@ record BankSource(Postgres server, Bank loaded, Bank busy) implements ScenarioSo
 
   @Override
   public long hottestAccount() {
-    return loaded.hottestAccount();
+    return ((Bank) loaded).hottestAccount();
   }
 
   @Override

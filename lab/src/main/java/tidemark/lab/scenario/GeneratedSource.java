@@ -5,6 +5,7 @@ import tidemark.core.log.Lsn;
 import tidemark.lab.generator.GeneratorSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.GeneratorProcess;
+import tidemark.lab.workload.GeneratedCore;
 import tidemark.lab.workload.Transactions;
 import tidemark.lab.workload.Workload;
 
@@ -14,6 +15,10 @@ import tidemark.lab.workload.Workload;
  */
 record GeneratedSource(GeneratorProcess generator) implements ScenarioSource {
   static GeneratedSource open(ScenarioRequirements needs, long seed) {
+    if (needs.coreSchema().isPresent()) {
+      return new GeneratedSource(
+          GeneratorProcess.start(GeneratedCore.of(needs.coreSchema().get()).withSeed(seed)));
+    }
     Workload bank =
         Workload.load(needs.hasStatements ? "batch" : "bank")
             .withSize(needs.scale.accounts() / 1e6)

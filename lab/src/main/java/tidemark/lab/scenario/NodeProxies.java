@@ -52,17 +52,16 @@ final class NodeProxies implements AutoCloseable {
   }
 
   /**
-   * Puts proxies between each node and the databases of its first role: the source for capture, and
-   * the copies for a gate or an apply node. A cut there leaves it all other links.
+   * Puts proxies between each node and its databases: the source for a capture node, and the copies
+   * for any other gate or apply node. A cut there leaves it all other links.
    */
   void databases(LocalCluster.Builder cluster, ClusterShape shape, String source, Site site) {
     for (ClusterShape.Node node : shape.nodes()) {
       UnaryOperator<String> detour = uri -> detour(node.name(), uri);
-      switch (node.roles().get(0)) {
-        case "capture" -> cluster.setFor(node.name(), "source", detour.apply(source));
-        case "gate", "apply" ->
-            cluster.setFor(node.name(), SHARDS, site.settings(detour).get(SHARDS));
-        default -> {}
+      if (node.roles().contains("capture")) {
+        cluster.setFor(node.name(), "source", detour.apply(source));
+      } else if (node.roles().contains("gate") || node.roles().contains("apply")) {
+        cluster.setFor(node.name(), SHARDS, site.settings(detour).get(SHARDS));
       }
     }
   }

@@ -11,7 +11,7 @@ import tidemark.lab.workload.Workload;
  *
  * @param stretch a factor on how long a stall lasts
  */
-record Scale(Size size, double rate, double stretch) {
+record Scale(Size size, double rate, double stretch, Tables tables) {
   private static final int FULL_CORES = 16;
   private static final long FULL_MEMORY_BYTES = 30L << 30;
 
@@ -20,8 +20,14 @@ record Scale(Size size, double rate, double stretch) {
     SMALL
   }
 
+  /** The workload: the few tables of {@code bank}, or the hundreds of {@code core}. */
+  enum Tables {
+    BANK,
+    CORE
+  }
+
   static Scale of(Size size) {
-    return new Scale(size, size == Size.FULL ? 25_000 : 500, 1);
+    return new Scale(size, size == Size.FULL ? 25_000 : 500, 1, Tables.BANK);
   }
 
   static Size fittingThisMachine() {

@@ -13,6 +13,7 @@ enum Scenario {
   THROTTLE,
   CRASH,
   FAILOVER,
+  GROW,
   SWITCHOVER;
 
   /** What the user chooses, besides the scenario and its variant. */
@@ -27,6 +28,7 @@ enum Scenario {
       case THROTTLE -> ThrottleScenario.variants();
       case CRASH -> CrashScenario.variants();
       case FAILOVER -> FailoverScenario.variants();
+      case GROW -> GrowScenario.variants();
       case SWITCHOVER -> SwitchoverScenario.variants();
     };
   }
@@ -35,6 +37,7 @@ enum Scenario {
   List<Variant> combinedRuns() {
     return switch (this) {
       case FAILOVER -> FailoverScenario.combinedRuns();
+      case GROW -> GrowScenario.combinedRuns();
       case SWITCHOVER -> SwitchoverScenario.combinedRuns();
       default -> variants();
     };

@@ -36,6 +36,12 @@ public final class ScenarioCommand implements Callable<Integer> {
   private ScenarioSource.Kind source = ScenarioSource.Kind.GENERATOR;
 
   @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "bank (default), or for failover also core, which runs on postgres.")
+  private Scale.Tables workload = Scale.Tables.BANK;
+
+  @Option(
       names = "--size",
       paramLabel = "SIZE",
       description = "full (default from 16 cores and 32 GB) or small.")
@@ -65,11 +71,15 @@ public final class ScenarioCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Scale usual = Scale.of(size.orElseGet(Scale::fittingThisMachine));
-    Scale scale = new Scale(usual.size(), rate.orElse(usual.rate()), stretch);
+    Scale scale = new Scale(usual.size(), rate.orElse(usual.rate()), stretch, workload);
     if (!(scale.rate() > 0 && stretch > 0)) {
       throw new ConfigException("--rate and --stretch must be above 0", "", "");
     }
-    if (scenario == Scenario.SWITCHOVER) {
+    if (workload == Scale.Tables.CORE && scenario != Scenario.FAILOVER) {
+      throw new ConfigException(
+          "the scenario %s runs only on bank".formatted(scenario), "", "Leave out --workload.");
+    }
+    if (scenario == Scenario.SWITCHOVER || workload == Scale.Tables.CORE) {
       source = ScenarioSource.Kind.POSTGRES;
     }
     List<Variant> variants = chosenVariants();
@@ -77,6 +87,13 @@ public final class ScenarioCommand implements Callable<Integer> {
   }
 
   private List<Variant> chosenVariants() {
+    Optional<Variant> several =
+        variant
+            .filter(unused -> scenario == Scenario.FAILOVER)
+            .flatMap(FailoverScenario::onThreeNodes);
+    if (several.isPresent()) {
+      return List.of(several.get());
+    }
     List<Variant> possible =
         scenario.variants().stream().filter(each -> each.sources().contains(source)).toList();
     List<Variant> chosen =

@@ -8,6 +8,7 @@ import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
 import tidemark.lab.workload.Batch;
+import tidemark.lab.workload.CoreSchema;
 import tidemark.node.Json;
 
 /** What a variant needs. Unless it says more, that is the bank under load on a usual cluster. */
@@ -22,17 +23,24 @@ final class ScenarioRequirements {
   Site.Layout site = Site.Layout.ONE_SERVER;
   Optional<Site.Layout> secondSite = Optional.empty();
   boolean proxied;
+  boolean successiveSites;
+  boolean builtBeforeTheLoad;
   boolean queueProxies;
   boolean databaseProxies;
   Optional<String> proxiedRole = Optional.empty();
   long diskRoomBytes;
   boolean busyElsewhere;
+  Optional<Integer> coreTables = Optional.empty();
+  boolean sourceStandby;
 
   ScenarioRequirements(Scale scale) {
     this.scale = scale;
     shape =
         scale.pick(ClusterShape.FULL, ClusterShape.parse("coordination+queue,capture+gate+apply"));
     rate = scale.rate();
+    if (scale.tables() == Scale.Tables.CORE) {
+      core(scale.pick(CoreSchema.USUAL_TABLES, 50));
+    }
   }
 
   /** A setting of the cluster file. */
@@ -62,6 +70,18 @@ final class ScenarioRequirements {
     return this;
   }
 
+  /** Readers connect through a {@link SiteSuccession}. */
+  ScenarioRequirements successiveSites() {
+    successiveSites = true;
+    return this;
+  }
+
+  /** The load waits for the spare copies too, since its DDL would have their builds start over. */
+  ScenarioRequirements builtBeforeTheLoad() {
+    builtBeforeTheLoad = true;
+    return this;
+  }
+
   /** Puts a proxy in front of each node's queue. */
   ScenarioRequirements queueProxies() {
     queueProxies = true;
@@ -77,6 +97,23 @@ final class ScenarioRequirements {
   /** Puts proxies between each node and its databases. */
   ScenarioRequirements databaseProxies() {
     databaseProxies = true;
+    return this;
+  }
+
+  /** Runs the workload {@code core} on so many tables, in place of {@code bank}. */
+  ScenarioRequirements core(int tables) {
+    coreTables = Optional.of(tables);
+    return this;
+  }
+
+  Optional<CoreSchema> coreSchema() {
+    return coreTables.map(
+        tables -> CoreSchema.of(tables, scale.accounts() / 1e6, rate, 1, Optional.empty()));
+  }
+
+  /** Gives the source a {@link SourceStandby}. */
+  ScenarioRequirements sourceStandby() {
+    sourceStandby = true;
     return this;
   }
 

@@ -1,5 +1,6 @@
 package tidemark.lab.scenario;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import tidemark.core.ProblemException;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.ClusterShape;
@@ -16,6 +18,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
+import tidemark.lab.rig.Wait;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.status.Status;
@@ -29,20 +32,27 @@ final class ScenarioServers implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final Site site;
   private final Optional<Site> secondSite;
+  private final Optional<SiteSuccession> succession;
   private final NodeProxies nodeProxies = new NodeProxies();
   private final CompletableFuture<Config> started = new CompletableFuture<>();
   private final ScenarioSource source;
   private final QueueProxy proxy = new QueueProxy();
   private final Optional<SmallDisk> disk;
   private final LocalCluster cluster;
+  private final boolean awaitsEveryCopy;
   private volatile Config config;
+  private Optional<SourceStandby> sourceStandby = Optional.empty();
 
   ScenarioServers(ScenarioRequirements needs, ScenarioSource.Kind kind, long seed) {
+    awaitsEveryCopy = needs.builtBeforeTheLoad;
     try {
       closers.push(proxy::close);
       closers.push(nodeProxies::close);
       site = Site.start(needs.site, servers(needs.scale, needs.site));
       closers.push(site::close);
+      succession =
+          Optional.of(site).filter(first -> needs.successiveSites).map(SiteSuccession::new);
+      succession.ifPresent(sites -> closers.push(sites::close));
       secondSite =
           needs.secondSite.map(
               layout -> Site.start(SECOND_SITE, layout, servers(needs.scale, layout)));
@@ -50,7 +60,7 @@ final class ScenarioServers implements AutoCloseable {
       source =
           kind == ScenarioSource.Kind.GENERATOR
               ? GeneratedSource.open(needs, seed)
-              : BankSource.open(startServer(needs.scale, needs.sourceSettings), needs, seed);
+              : openBank(needs, seed);
       closers.push(source::close);
       if (kind == ScenarioSource.Kind.GENERATOR) {
         site.grantToReader();
@@ -74,6 +84,19 @@ final class ScenarioServers implements AutoCloseable {
         layout.servers() == 1 ? scale.pick("2GB", "128MB") : scale.pick("512MB", "32MB");
     return () ->
         Postgres.start(Map.of("shared_buffers", buffers, "max_wal_size", scale.pick("3GB", "1GB")));
+  }
+
+  private BankSource openBank(ScenarioRequirements needs, long seed) {
+    Postgres server = startServer(needs.scale, needs.sourceSettings);
+    if (needs.sourceStandby) {
+      sourceStandby = Optional.of(new SourceStandby(server));
+      closers.push(sourceStandby.get()::close);
+    }
+    Database database =
+        sourceStandby
+            .map(SourceStandby::database)
+            .orElseGet(() -> server.createDatabase(BankSource.DATABASE));
+    return BankSource.open(server, database, needs, seed);
   }
 
   private Postgres startServer(Scale scale, Map<String, String> more) {
@@ -100,6 +123,7 @@ final class ScenarioServers implements AutoCloseable {
       nodeProxies.databases(builder, needs.shape, source.loaded().uri(), site);
     }
     secondSite.ifPresent(builder::site);
+    sourceStandby.ifPresent(standby -> builder.set("source", standby.uri()));
     needs.settings.forEach(builder::set);
     if (needs.hasStatements && source.database().isPresent()) {
       builder.set("plan.public.batches", "0");
@@ -121,12 +145,41 @@ final class ScenarioServers implements AutoCloseable {
     return builder;
   }
 
+  void awaitReady(Duration timeout) {
+    cluster.awaitReadable(timeout);
+    if (awaitsEveryCopy
+        && !Wait.until(timeout, () -> status().filter(ScenarioServers::allFollow).isPresent())) {
+      throw new ProblemException("some copy has not been built", "", "");
+    }
+  }
+
+  static boolean allFollow(Status status) {
+    return status.copies().stream().allMatch(copy -> copy.state().equals("following"));
+  }
+
   ScenarioSource source() {
     return source;
   }
 
+  /** The site that readers use. */
   Site site() {
-    return site;
+    return succession.map(SiteSuccession::serving).orElse(site);
+  }
+
+  String readersUri() {
+    return succession.map(SiteSuccession::uri).orElseGet(site::readerUri);
+  }
+
+  /** Starts the servers of the readers' next site, and adds them to the cluster file. */
+  Site addSite(String name, Site.Layout layout, Scale scale) {
+    Site next = Site.start(name, layout, servers(scale, layout));
+    succession.orElseThrow().add(next);
+    next.settings(UnaryOperator.identity()).forEach(cluster::set);
+    return next;
+  }
+
+  SourceStandby sourceStandby() {
+    return sourceStandby.orElseThrow();
   }
 
   Site secondSite() {
@@ -157,9 +210,8 @@ final class ScenarioServers implements AutoCloseable {
     return cluster;
   }
 
-  /** See {@link LocalCluster#replace}. */
-  void replace(String dead, String name) {
-    cluster.replace(dead, name);
+  /** After the cluster file has got other nodes. */
+  void readFileAgain() {
     config = cluster.config();
   }
 
@@ -209,7 +261,7 @@ final class ScenarioServers implements AutoCloseable {
   }
 
   private long sumOverCopies(String sql) {
-    return site.copies().stream()
+    return site().copies().stream()
         .mapToLong(copy -> Long.parseLong(copy.database().value(sql)))
         .sum();
   }

@@ -26,6 +26,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.config.SourceUri;
 import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.config.Topology;
 import tidemark.node.base.security.AtomicFileWriter;
 import tidemark.node.base.security.CertificateAuthority;
 import tidemark.node.base.security.CertificateFolder;
@@ -44,6 +45,7 @@ public final class DataDir implements AutoCloseable {
   private static final String OVERRIDDEN = "overridden.json";
   private static final String OWNER = "replicator.json";
   private static final String DIRECTION = "direction.json";
+  private static final String TOPOLOGY = "topology.json";
   private static final String CERTIFICATES = "own-certs";
   private static final List<String> OURS =
       List.of(
@@ -59,6 +61,8 @@ public final class DataDir implements AutoCloseable {
           OWNER + ".new",
           DIRECTION,
           DIRECTION + ".new",
+          TOPOLOGY,
+          TOPOLOGY + ".new",
           FORMAT,
           FORMAT + ".new",
           LOCK);
@@ -185,6 +189,19 @@ public final class DataDir implements AutoCloseable {
     }
   }
 
+  /** The sites and nodes after the last change that the node has learnt of. */
+  static Topology topology(Path path) {
+    try {
+      return Json.read(Files.readString(path.resolve(TOPOLOGY)), Topology.class);
+    } catch (IOException | UncheckedIOException e) {
+      return Topology.AS_CONFIGURED;
+    }
+  }
+
+  public static void recordTopology(Path path, Topology topology) throws IOException {
+    AtomicFileWriter.write(path.resolve(TOPOLOGY), AtomicFileWriter.SECRET, Json.write(topology));
+  }
+
   /** The single node that {@code run} is. */
   public static NodeConfig member(Path path, int port) {
     return new NodeConfig(
@@ -227,7 +244,7 @@ public final class DataDir implements AutoCloseable {
   }
 
   /** Records the configuration that {@link #assignPorts} gave, or a later form of it. */
-  public void saveRun(Config config) throws IOException {
+  public synchronized void saveRun(Config config) throws IOException {
     Run run =
         new Run(
             config.source() instanceof DatabaseUri database ? database : null,
@@ -283,15 +300,14 @@ public final class DataDir implements AutoCloseable {
       boolean isChosen = !outdated || run.decoding() == Decoding.PHYSICAL;
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
-      return direction(path)
-          .applyTo(
-              ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
-                  .withSites(run.sites())
-                  .withDecoding(isChosen && run.decoding() != null ? run.decoding() : Decoding.AUTO)
-                  .withSelection(run.selection())
-                  .withTls(
-                      Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
-                  .withMembers(List.of(member(path, run.port()))));
+      Config last =
+          ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
+              .withSites(run.sites())
+              .withDecoding(isChosen && run.decoding() != null ? run.decoding() : Decoding.AUTO)
+              .withSelection(run.selection())
+              .withTls(Optional.ofNullable(run.tls()).map(Path::of).or(() -> ownCertificates(path)))
+              .withMembers(List.of(member(path, run.port())));
+      return direction(path).applyTo(topology(path).applyTo(last));
     } catch (IOException e) {
       throw new ConfigException(
           "found no replicator in " + path,

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
@@ -102,14 +103,9 @@ public final class KnownDirection {
     void run(Config config) throws Exception;
   }
 
-  /** Starts the roles that depend on the direction. */
-  @FunctionalInterface
-  interface Roles {
-    void start(Scope scope, Config config) throws Exception;
-  }
-
   /** Runs the roles. At a switchover it stops them, and starts them anew in the new direction. */
-  void keepRunning(Scope parent, Config given, ZooKeeperSession zooKeeper, Roles roles)
+  void keepRunning(
+      Scope parent, Supplier<Config> given, ZooKeeperSession zooKeeper, Consumer<Scope> roles)
       throws Exception {
     while (true) {
       DataDir.recordDirection(dataDir, known);
@@ -118,19 +114,21 @@ public final class KnownDirection {
       try {
         scope.spawnWithRetry(
             new Retry("watching the direction"), unused -> watch(zooKeeper, heard));
-        roles.start(scope, applyTo(given));
+        roles.accept(scope);
         scope.join();
       } catch (ConfigException e) {
         parent.release(scope);
         if (heard.get() != null && heard.get().inForce()) {
-          known = SwitchoverRecord.located(heard.get().direction(), given);
+          known = SwitchoverRecord.located(heard.get().direction(), given.get());
           continue;
         }
         Direction next =
-            heard.get() != null ? heard.get().direction() : missed(given).orElseThrow(() -> e);
+            heard.get() != null
+                ? heard.get().direction()
+                : missed(given.get()).orElseThrow(() -> e);
         new Retry("announcing the switchover")
             .run(unused -> new StoredDirection(next, false).announce(zooKeeper));
-        await(given, next);
+        await(given.get(), next);
       }
     }
   }

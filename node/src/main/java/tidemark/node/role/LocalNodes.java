@@ -73,7 +73,7 @@ public final class LocalNodes {
         : config;
   }
 
-  private static boolean isRun(Config config) {
+  public static boolean isRun(Config config) {
     NodeConfig first = config.members().get(0);
     return config.isAlone()
         && first.equals(DataDir.member(first.dataDir(), first.port()))

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,9 @@ import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.upgrade.Upgrade;
 import tidemark.node.embedded.ListenerCheck;
 import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
+import tidemark.node.io.cluster.ElectionId;
+import tidemark.node.io.cluster.HandoverRequests;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.NodeLinkServer;
 import tidemark.node.io.cluster.QuorumMembers;
@@ -36,6 +41,7 @@ import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.role.apply.ApplyRole;
 import tidemark.node.role.capture.CaptureRole;
 import tidemark.node.role.demotion.DemotionWatch;
+import tidemark.node.role.demotion.SlowQuorumMember;
 import tidemark.node.role.gate.GateRole;
 import tidemark.node.role.queue.QueueServer;
 import tidemark.node.role.reopen.HeadReopener;
@@ -49,11 +55,17 @@ public final class Node {
   /** Nothing is lost by a sudden end, so a stop never waits long for a server that is down. */
   private static final long STOP_MILLIS = 3000;
 
-  /** The others may be stopping too. */
-  private static final long HANDOVER_MILLIS = 5000;
+  /** With the stop itself, less than the 15 s that the systemd units allow. */
+  private static final long HANDOVER_MILLIS = 10_000;
+
+  private static final Set<NodeConfig.Role> ELECTED =
+      Set.of(NodeConfig.Role.CAPTURE, NodeConfig.Role.GATE);
 
   private final NodeConfig self;
   private final KnownDirection direction;
+  private final KnownTopology topology;
+  private final Config given;
+  private final LiveConfig live;
   private final Optional<Supplier<TableSelection>> selection;
   private final Scope servers = new Scope();
   private final Scope roles = new Scope();
@@ -62,8 +74,15 @@ public final class Node {
   private volatile Task handOver = () -> {};
 
   private Node(
-      NodeConfig self, KnownDirection direction, Optional<Supplier<TableSelection>> selection) {
+      Config given,
+      NodeConfig self,
+      KnownDirection direction,
+      KnownTopology topology,
+      Optional<Supplier<TableSelection>> selection) {
     checkPorts(self);
+    this.given = given;
+    this.topology = topology;
+    live = new LiveConfig(topology.applyTo(given), direction::applyTo);
     this.self = self;
     this.direction = direction;
     this.selection = selection;
@@ -74,22 +93,22 @@ public final class Node {
       Config config,
       NodeConfig self,
       KnownDirection direction,
+      KnownTopology topology,
       Optional<InetSocketAddress> listen,
       Supplier<TableSelection> selection)
       throws Exception {
-    Node node = new Node(self, direction, Optional.of(selection));
+    Node node = new Node(config, self, direction, topology, Optional.of(selection));
+    topology.compare(direction.applyTo(config), node.live.get());
     Thread onSignal = new Thread(() -> stopAndHalt(node.handOver, node.roles, node.servers));
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
       if (listen.isPresent()) {
         Optional<TlsIdentity> identity =
             TlsIdentity.current().filter(unused -> DataDir.hasOperatorsCertificates(config));
-        String page =
-            StatusServer.start(
-                node.servers, () -> direction.applyTo(config), listen.get(), identity);
+        String page = StatusServer.start(node.servers, node.live, listen.get(), identity);
         LOG.info("the status page is at {}", page);
       }
-      node.serve(config);
+      node.serve();
     } catch (InterruptedException e) {
       onSignal.join(); // The scope was closed by a signal.
     } finally {
@@ -104,41 +123,60 @@ public final class Node {
    * by, and a table that it lacks would be dropped.
    */
   static void runWithin(Scope scope, Config config, NodeConfig self) {
-    Node node = new Node(self, new KnownDirection(self.dataDir(), config), Optional.empty());
+    Node node =
+        new Node(
+            config,
+            self,
+            new KnownDirection(self.dataDir(), config),
+            new KnownTopology(self.dataDir(), () -> config),
+            Optional.empty());
     scope.own(() -> stop(node.roles, node.servers));
-    scope.spawn("node", () -> node.serve(config));
+    scope.spawn("node", node::serve);
   }
 
   /** Starts the node's servers, which outlast a switchover, and runs the other roles. */
-  private void serve(Config given) throws Exception {
-    Supplier<Config> present = () -> direction.applyTo(given);
+  private void serve() throws Exception {
     Config config =
-        direction.passing(given, now -> PeerAddressCheck.refuseOtherReplicators(now, self));
+        direction.passing(
+            live.get(),
+            now ->
+                PeerAddressCheck.refuseOtherReplicators(
+                    now,
+                    now.members().stream().filter(it -> !it.name().equals(self.name())).toList()));
     if (config.existing().isEmpty() && config.tls().isEmpty()) {
       ListenerCheck.turnOn();
     }
-    Optional<BooleanSupplier> inQuorum =
+    Optional<EmbeddedZooKeeper> server =
         self.roles().contains(NodeConfig.Role.COORDINATION)
             ? Optional.of(
                 EmbeddedZooKeeper.start(
                     servers,
-                    config,
+                    live,
                     self,
-                    WitnessedDisk.of(present, self, NodeConfig.Role.COORDINATION)))
+                    WitnessedDisk.of(live, self, NodeConfig.Role.COORDINATION)))
             : Optional.empty();
-    ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(config));
+    Optional<BooleanSupplier> inQuorum = server.map(it -> it::isServing);
+    ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(live));
     new ExistingPathCheck(config, DataDir.replicators(config)).awaitPassing(zooKeeper);
-    LedgerClient ledgers = servers.own(new LedgerClient(config, zooKeeper));
+    LedgerClient ledgers = servers.own(new LedgerClient(live, zooKeeper));
+    topology.follow(roles, given, self.name(), zooKeeper, live);
     if (!config.isAlone()) {
       LiveNodes.announce(roles, zooKeeper, self);
+      roles.spawnWithRetry(
+          new Retry("ending the last handover"),
+          unused -> {
+            zooKeeper.awaitConnection();
+            new HandoverRequests(zooKeeper).cancel(self.name());
+          });
+      server.ifPresent(
+          it -> new SlowQuorumMember(live, self.name(), zooKeeper).start(roles, it::stepAside));
       inQuorum.ifPresent(member -> QuorumMembers.report(roles, zooKeeper, self, member));
     }
     startUpgrade(roles, config, self, zooKeeper, selection.isPresent());
     List<BooleanSupplier> caughtUp = new ArrayList<>(inQuorum.stream().toList());
     if (self.roles().contains(NodeConfig.Role.QUEUE)) {
       QueueServer queue =
-          new QueueServer(
-              config, self, ledgers, WitnessedDisk.of(present, self, NodeConfig.Role.QUEUE));
+          new QueueServer(live, self, ledgers, WitnessedDisk.of(live, self, NodeConfig.Role.QUEUE));
       roles.spawn("queue", queue::run);
       caughtUp.add(queue::hasCaughtUp);
     }
@@ -146,17 +184,62 @@ public final class Node {
       LiveNodes.announceCaughtUp(
           roles, zooKeeper, self, () -> caughtUp.stream().allMatch(BooleanSupplier::getAsBoolean));
     }
-    KnownDirection.Roles directed =
+    LiveConfig.Work asMember =
         (scope, now) -> {
-          DemotionWatch demotions = startRoles(scope, now, zooKeeper, ledgers);
-          handOver = caughtUp.isEmpty() || config.isAlone() ? () -> {} : demotions::handOver;
+          if (now.hasMember(self.name())) {
+            DemotionWatch demotions =
+                startRoles(scope, now, now.member(self.name()), zooKeeper, ledgers);
+            handOver = caughtUp.isEmpty() || config.isAlone() ? () -> {} : demotions::handOver;
+          }
         };
-    roles.runInterruptibly("roles", () -> direction.keepRunning(roles, given, zooKeeper, directed));
+    roles.spawn(
+        "roles",
+        () ->
+            direction.keepRunning(
+                roles, live, zooKeeper, scope -> live.keepRunning(scope, this::work, asMember)));
+    roles.runInterruptibly("awaiting a removal", this::awaitRemoval);
+  }
+
+  /**
+   * What the roles cannot follow without starting again: this node's work, the elections that it
+   * stands in, and whether it has rivals there.
+   */
+  private List<?> work(Config config) {
+    if (!config.hasMember(self.name())) {
+      return List.of();
+    }
+    NodeConfig own = config.member(self.name());
+    return own.roles().stream()
+        .map(role -> ElectionId.of(config, own, role))
+        .map(
+            id -> List.of(own, id, ELECTED.contains(id.role()) && id.candidates(config).size() > 1))
+        .toList();
+  }
+
+  private void awaitRemoval() throws InterruptedException {
+    topology.awaitHeard();
+    if (!live.get().hasMember(self.name())) {
+      LOG.info(
+          "node {} is not in the cluster, and waits for \"tidemark reload\" or \"nodes\"",
+          self.name());
+    }
+    awaitMembership();
+    live.await(now -> !now.hasMember(self.name()));
+    LOG.info("node {} has been taken out of the cluster, and stops", self.name());
+  }
+
+  private void awaitMembership() throws InterruptedException {
+    topology.awaitHeard();
+    live.await(now -> now.hasMember(self.name()));
   }
 
   /** Starts the roles that depend on which database is the source. */
   private DemotionWatch startRoles(
-      Scope scope, Config config, ZooKeeperSession zooKeeper, LedgerClient ledgers) {
+      Scope scope,
+      Config config,
+      NodeConfig self,
+      ZooKeeperSession zooKeeper,
+      LedgerClient ledgers) {
     if (self.roles().contains(NodeConfig.Role.CAPTURE)
         || self.roles().contains(NodeConfig.Role.GATE)) {
       PrimaryWatch.start(scope, config.source());
@@ -167,25 +250,29 @@ public final class Node {
           unused -> direction.onceAnnounced(zooKeeper, () -> recordOwner(zooKeeper, self)).run());
     }
     NodeLinkServer linkServer = new NodeLinkServer(config);
-    DemotionWatch demotions = new DemotionWatch(scope, config, self, zooKeeper, ledgers);
+    DemotionWatch demotions = new DemotionWatch(scope, live, self, zooKeeper, ledgers);
     for (NodeConfig.Role role : self.roles()) {
       BooleanSupplier isDemoted = () -> demotions.isDemoted(role);
       Consumer<Task> start =
-          work -> scope.spawn(role.toString(), direction.onceAnnounced(zooKeeper, work));
+          work ->
+              scope.spawn(
+                  role.toString(),
+                  () -> {
+                    awaitMembership();
+                    direction.onceAnnounced(zooKeeper, work).run();
+                  });
       switch (role) {
         case COORDINATION, QUEUE -> {}
         case CAPTURE ->
             start.accept(
-                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer, isDemoted)
+                new CaptureRole(live, selection, self, zooKeeper, ledgers, linkServer, isDemoted)
                     ::run);
         case GATE ->
-            start.accept(
-                new GateRole(config, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
+            start.accept(new GateRole(live, self, zooKeeper, ledgers, linkServer, isDemoted)::run);
         case APPLY -> {
-          ApplyRole apply = new ApplyRole(config, self, zooKeeper, ledgers);
+          ApplyRole apply = new ApplyRole(live, self, zooKeeper, ledgers);
           start.accept(() -> demotions.runUnlessDemoted(role, apply::run));
-          self.site()
-              .ifPresent(site -> startReopener(scope, config, config.site(site), self, apply));
+          self.site().ifPresent(site -> keepReopening(scope, site, apply));
         }
       }
     }
@@ -234,6 +321,16 @@ public final class Node {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper);
     DataDir.recordOwner(self.dataDir(), new DataDir.Owner(setup.id(), setup.slot()));
+  }
+
+  private void keepReopening(Scope parent, String name, ApplyRole apply) {
+    Function<Config, Optional<Site>> own =
+        config -> config.sites().stream().filter(site -> site.name().equals(name)).findAny();
+    live.keepRunning(
+        parent,
+        own,
+        (scope, config) ->
+            own.apply(config).ifPresent(site -> startReopener(scope, config, site, self, apply)));
   }
 
   private static void startReopener(

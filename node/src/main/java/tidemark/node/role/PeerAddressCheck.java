@@ -25,21 +25,21 @@ import tidemark.node.io.cluster.OtherReplicatorException;
  * <p>Tidemark's own links refuse such a node at any time. But without TLS, ZooKeeper and BookKeeper
  * take whichever server answers, so two cluster files with the same ports would mix their state.
  */
-final class PeerAddressCheck {
+public final class PeerAddressCheck {
   /** A peer that is down or frozen delays the start by this much. */
   private static final long TIMEOUT_MILLIS = 1000;
 
   private PeerAddressCheck() {}
 
-  static void refuseOtherReplicators(Config config, NodeConfig self) throws InterruptedException {
+  public static void refuseOtherReplicators(Config config, List<NodeConfig> peers)
+      throws InterruptedException {
     if (config.tls().isPresent()) {
       return;
     }
     Queue<Problem> problems = new ConcurrentLinkedQueue<>();
     List<Callable<Object>> calls =
-        config.members().stream()
-            .filter(
-                peer -> !peer.equals(self) && !peer.roles().equals(Set.of(NodeConfig.Role.APPLY)))
+        peers.stream()
+            .filter(peer -> !peer.roles().equals(Set.of(NodeConfig.Role.APPLY)))
             .map(peer -> Executors.callable(() -> call(config, peer, problems)))
             .toList();
     ExecutorService threads = Executors.newCachedThreadPool();

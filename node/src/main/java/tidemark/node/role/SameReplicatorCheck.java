@@ -184,6 +184,13 @@ public final class SameReplicatorCheck {
     }
   }
 
+  /** Empty if the database belongs to none, or does not answer. */
+  public static Optional<String> replicatorOf(DatabaseUri server) {
+    try (Scope scope = new Scope()) {
+      return claimOf(scope, server).map(Claim::replicator);
+    }
+  }
+
   private static Optional<Claim> claimOf(Scope scope, DatabaseUri server) {
     String subject = "The replica " + server;
     try {

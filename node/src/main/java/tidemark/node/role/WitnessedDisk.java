@@ -8,12 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
@@ -27,6 +26,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 import tidemark.node.embedded.DiskProof;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.SwitchoverRecord;
@@ -44,7 +44,7 @@ final class WitnessedDisk implements DiskProof {
 
   private final Path file;
   private final String sequence;
-  private final List<Signal> untold = new ArrayList<>();
+  private final List<Signal> untold = new CopyOnWriteArrayList<>();
 
   /** Guarded by this object. */
   private final DiskHeartbeats heartbeats;
@@ -63,28 +63,41 @@ final class WitnessedDisk implements DiskProof {
   }
 
   /** With fewer than three servers, none can do without another anyway. */
-  static Starter of(Supplier<Config> present, NodeConfig self, NodeConfig.Role role) {
-    Config config = present.get();
-    if (config.membersWith(role).size() < 3) {
-      return (run, folder) -> NONE;
-    }
-    List<Copy> copies =
-        config.copies().stream().filter(copy -> copy.shard().number() == 0).toList();
+  static Starter of(LiveConfig present, NodeConfig self, NodeConfig.Role role) {
     return (run, folder) -> {
-      WitnessedDisk disk =
-          new WitnessedDisk(folder.resolve(FILE), role + " " + self.name(), copies.size());
-      for (Copy copy : copies) {
-        Signal due = new Signal();
-        disk.untold.add(due);
-        run.spawnQuietlyWithRetry(
-            "witnessing the disk on " + copy.name(),
-            scope ->
-                disk.keepTelling(
-                    scope, present.get().copy(copy.name()), copies.indexOf(copy), due));
+      if (present.get().membersWith(role).size() < 3) {
+        return NONE;
       }
+      List<String> names = new CopyOnWriteArrayList<>(witnesses(present.get()));
+      WitnessedDisk disk =
+          new WitnessedDisk(folder.resolve(FILE), role + " " + self.name(), names.size());
+      present.keepRunning(
+          run,
+          Config::copies,
+          (parent, now) -> {
+            for (String name : witnesses(now)) {
+              if (!names.contains(name)) {
+                names.add(name);
+              }
+              Signal due = new Signal();
+              disk.untold.add(due);
+              parent.own(() -> disk.untold.remove(due));
+              parent.spawnQuietlyWithRetry(
+                  "witnessing the disk on " + name,
+                  scope ->
+                      disk.keepTelling(scope, present.get().copy(name), names.indexOf(name), due));
+            }
+          });
       run.spawnWithRetry(new Retry(role + ": counting heartbeats"), disk::keepCounting);
       return disk;
     };
+  }
+
+  private static List<String> witnesses(Config config) {
+    return config.copies().stream()
+        .filter(copy -> copy.shard().number() == 0)
+        .map(Copy::name)
+        .toList();
   }
 
   @Override

@@ -25,9 +25,15 @@ final class GateClient {
 
   static <T> Optional<T> askLeader(Config config, Question<T> question)
       throws InterruptedException {
+    return askLeader(config.membersWith(NodeConfig.Role.GATE), question);
+  }
+
+  /** The same among the candidates for another role. */
+  static <T> Optional<T> askLeader(List<NodeConfig> candidates, Question<T> question)
+      throws InterruptedException {
     AtomicReference<VersionException> mismatch = new AtomicReference<>();
     List<Callable<T>> calls = new ArrayList<>();
-    for (NodeConfig gate : config.membersWith(NodeConfig.Role.GATE)) {
+    for (NodeConfig gate : candidates) {
       calls.add(
           () -> {
             try {

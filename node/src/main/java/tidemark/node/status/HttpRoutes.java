@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Quantity;
 
 /** What each path at {@code --listen} answers. Nothing is worked out until it is asked for. */
@@ -119,7 +120,9 @@ final class HttpRoutes {
     Duration limit;
     String name;
     boolean closedAllowed;
+    Optional<Integer> head;
     try {
+      head = parameter(request, "head").filter(text -> !text.isEmpty()).map(Integer::parseInt);
       limit = parameter(request, "lag").map(Quantity::duration).orElse(READY_LAG);
       name = parameter(request, "site").orElse(now.sites().get(0).name());
       // closed=allow keeps a site in a load balancer while a table is closed; that gain was not
@@ -127,13 +130,23 @@ final class HttpRoutes {
       // readers can do without one. See journal/waiting-for-closed-tables.md.
       closedAllowed = parameter(request, "closed").map(HttpRoutes::isAllow).orElse(false);
     } catch (IllegalArgumentException e) {
-      return Answer.text(400, "write it as /readyz?lag=5s&site=NAME&closed=allow");
+      return Answer.text(400, "write it as /readyz?lag=5s&site=NAME&head=0&closed=allow");
     }
-    if (now.sites().stream().noneMatch(site -> site.name().equals(name))) {
-      return Answer.text(400, "there is no such site");
+    if (!now.hasSite(name)) {
+      return now.topology().retired().stream().anyMatch(site -> site.name().equals(name))
+          ? Answer.text(503, "the site has been retired")
+          : Answer.text(400, "there is no such site");
+    }
+    List<DatabaseUri> heads = now.site(name).heads();
+    if (head.filter(number -> number < 0 || number >= heads.size()).isPresent()) {
+      return Answer.text(400, "the site has no such head");
     }
     Status status = report().status();
     Optional<Status.Site> site = status.site(name);
+    if (head.isPresent()
+        && !site.map(Status.Site::head).equals(head.map(number -> heads.get(number).toString()))) {
+      return Answer.text(503, "that head is not the active one");
+    }
     Optional<ClosedTables> closed = site.map(Status.Site::closed);
     boolean ready =
         site.filter(it -> it.isReady(limit)).isPresent() && (closedAllowed || closed.isEmpty());

@@ -29,6 +29,7 @@ import tidemark.node.base.terminal.ProgressBar;
  * far it has applied.
  */
 public final class LsnWaiter {
+  private static final String NO_SUCH_SCHEMA = "3F000";
   private static final long ASK_MILLIS = 10;
   private static final long RETRY_MILLIS = 200;
   private static final long STATUS_MILLIS = 1000;
@@ -41,7 +42,7 @@ public final class LsnWaiter {
    * yet.
    */
   private static final Set<String> TEMPORARY_ERRORS =
-      Set.of("40001", "3F000", "42883", "42P01", "53300");
+      Set.of("40001", NO_SUCH_SCHEMA, "42883", "42P01", "53300");
 
   private static final String UNCONFIRMED =
       "The replica has reached the LSN, but Tidemark has yet to confirm that it follows the source.";
@@ -205,7 +206,10 @@ public final class LsnWaiter {
             && !TEMPORARY_ERRORS.contains(Objects.toString(e.getSQLState()))) {
           throw new ConfigException(List.of(database.cannotUse(e)));
         }
-        refusal = Database.firstLine(e).replaceFirst("^[A-Z]+: ", "Not yet: ");
+        refusal =
+            NO_SUCH_SCHEMA.equals(e.getSQLState())
+                ? "The initial sync has yet to begin."
+                : Database.firstLine(e).replaceFirst("^[A-Z]+: ", "Not yet: ");
       }
     }
   }

@@ -197,6 +197,7 @@ public record Status(
    * @param head the active one, if any
    * @param readable whether it answers readers
    * @param lagMs null while a new gate has nothing to judge it by
+   * @param cutoffs null until the site has answered
    */
   public record Site(
       String name,
@@ -206,7 +207,8 @@ public record Status(
       boolean readable,
       Long lagMs,
       Wait waitingFor,
-      ClosedTables closed) {
+      ClosedTables closed,
+      Cutoffs cutoffs) {
     boolean isReady(Duration lag) {
       return readable && lagMs != null && lagMs <= lag.toMillis();
     }
@@ -221,6 +223,14 @@ public record Status(
       return StatusSummary.of(consistentLsn, lagMs, waitingFor, closed);
     }
   }
+
+  /**
+   * A site's rows of {@code tidemark.cutoffs}, counted.
+   *
+   * @param lost those that can no longer be read, and have not expired
+   * @param bytes of the row versions that they keep
+   */
+  public record Cutoffs(int kept, int pinned, int lost, long bytes) {}
 
   /**
    * One copy of a shard.

@@ -90,6 +90,18 @@ public final class StatusText {
           "Queues  hold %s of %s"
               .formatted(showBytes(queues.bytes()), showBytes(queues.capBytes())));
     }
+    status.sites().forEach(this::cutoffs);
+  }
+
+  private void cutoffs(Status.Site site) {
+    Status.Cutoffs all = site.cutoffs();
+    if (all != null && all.kept() + all.pinned() + all.lost() > 0) {
+      say(
+          all.lost() > 0 ? YELLOW : PLAIN,
+          "Cut-offs at %s: %d kept, %d pinned, %d lost, in %s"
+              .formatted(
+                  site.name(), all.kept(), all.pinned(), all.lost(), showBytes(all.bytes())));
+    }
   }
 
   private void decoder(DecoderStatus decoding) {

@@ -143,7 +143,8 @@ class SingleNodeServersTest {
     startBoth();
 
     assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
-        .filteredOn(mapping -> mapping.contains("librocksdbjni"))
+        .filteredOn(
+            mapping -> mapping.contains("librocksdbjni") || mapping.contains("libnative-io"))
         .isNotEmpty()
         .allMatch(mapping -> mapping.endsWith("(deleted)"));
   }

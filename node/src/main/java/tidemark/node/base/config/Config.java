@@ -1,11 +1,13 @@
 package tidemark.node.base.config;
 
+import com.google.common.math.IntMath;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import tidemark.core.ProblemException;
 import tidemark.core.gate.MaxSkew;
 
@@ -21,6 +23,7 @@ import tidemark.core.gate.MaxSkew;
  * @param tls the directory of certificates, if the links between nodes use TLS
  * @param existing external ZooKeeper and BookKeeper servers that replace the {@code coordination}
  *     and {@code queue} roles, if any
+ * @param topology the record that the sites and members are from, unless they are the file's
  */
 public record Config(
     SourceUri source,
@@ -36,7 +39,8 @@ public record Config(
     Apply apply,
     Optional<Path> tls,
     Optional<ExternalServices> existing,
-    List<NodeConfig> members) {
+    List<NodeConfig> members,
+    Topology topology) {
   public static final int DEFAULT_CHANNELS = 40;
 
   /** The time that the gate spends on one copy or apply node per report interval, with a margin. */
@@ -79,6 +83,29 @@ public record Config(
     return sites.stream().flatMap(site -> site.copies().stream()).toList();
   }
 
+  public Map<String, Integer> shardsBySite() {
+    return sites.stream().collect(Collectors.toMap(Site::name, Site::shards));
+  }
+
+  /** Every site's heads and copies. */
+  public List<DatabaseUri> servers() {
+    return sites.stream().flatMap(site -> site.servers().stream()).toList();
+  }
+
+  public boolean hasSite(String name) {
+    return sites.stream().anyMatch(site -> site.name().equals(name));
+  }
+
+  public Optional<Site> siteOf(String copy) {
+    return sites.stream()
+        .filter(site -> site.copies().stream().map(Copy::name).anyMatch(copy::equals))
+        .findAny();
+  }
+
+  public boolean hasMember(String name) {
+    return members.stream().anyMatch(member -> member.name().equals(name));
+  }
+
   public Site site(String name) {
     return sites.stream()
         .filter(site -> site.name().equals(name))
@@ -102,9 +129,7 @@ public record Config(
     return name.map(this::site).orElse(sites.get(0));
   }
 
-  /**
-   * An unknown name is no reason to exit, since nodes learn of a new copy one restart at a time.
-   */
+  /** An unknown name is no reason to exit, since nodes do not all learn of a new copy at once. */
   public Copy copy(String name) {
     return copies().stream()
         .filter(copy -> copy.name().equals(name))
@@ -122,8 +147,9 @@ public record Config(
     return copies().get(0).uri();
   }
 
+  /** The fewest buckets that every site can divide equally among its shards. */
   public int shards() {
-    return sites.stream().mapToInt(Site::shards).max().orElseThrow();
+    return sites.stream().mapToInt(Site::shards).reduce(1, (a, b) -> a / IntMath.gcd(a, b) * b);
   }
 
   public List<NodeConfig> membersWith(NodeConfig.Role role) {
@@ -181,21 +207,7 @@ public record Config(
   }
 
   public Config withMembers(List<NodeConfig> others) {
-    return new Config(
-        source,
-        sites,
-        channels,
-        captures,
-        plan,
-        selection,
-        flushInterval,
-        decoders,
-        decoding,
-        queue,
-        apply,
-        tls,
-        existing,
-        others);
+    return with(source, sites, selection, decoding, tls, others, topology);
   }
 
   public Config withSites(List<Site> others) {
@@ -218,60 +230,34 @@ public record Config(
   }
 
   Config withDatabases(SourceUri otherSource, List<Site> otherSites) {
-    return new Config(
-        otherSource,
-        otherSites,
-        channels,
-        captures,
-        plan,
-        selection,
-        flushInterval,
-        decoders,
-        decoding,
-        queue,
-        apply,
-        tls,
-        existing,
-        members);
+    return with(otherSource, otherSites, selection, decoding, tls, members, topology);
   }
 
   public Config withSelection(TableSelection other) {
-    return new Config(
-        source,
-        sites,
-        channels,
-        captures,
-        plan,
-        other,
-        flushInterval,
-        decoders,
-        decoding,
-        queue,
-        apply,
-        tls,
-        existing,
-        members);
+    return with(source, sites, other, decoding, tls, members, topology);
   }
 
   public Config withDecoding(Decoding other) {
-    return new Config(
-        source,
-        sites,
-        channels,
-        captures,
-        plan,
-        selection,
-        flushInterval,
-        decoders,
-        other,
-        queue,
-        apply,
-        tls,
-        existing,
-        members);
+    return with(source, sites, selection, other, tls, members, topology);
   }
 
   public Config withTls(Optional<Path> folder) {
+    return with(source, sites, selection, decoding, folder, members, topology);
+  }
+
+  Config withTopology(
+      Topology other, SourceUri itsSource, List<Site> itsSites, List<NodeConfig> itsMembers) {
+    return with(itsSource, itsSites, selection, decoding, tls, itsMembers, other);
+  }
+
+  private Config with(
+      SourceUri source,
+      List<Site> sites,
+      TableSelection selection,
+      Decoding decoding,
+      Optional<Path> tls,
+      List<NodeConfig> members,
+      Topology topology) {
     return new Config(
         source,
         sites,
@@ -284,9 +270,10 @@ public record Config(
         decoding,
         queue,
         apply,
-        folder,
+        tls,
         existing,
-        members);
+        members,
+        topology);
   }
 
   public Accepted accepted() {

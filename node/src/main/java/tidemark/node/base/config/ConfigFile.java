@@ -102,11 +102,11 @@ public final class ConfigFile {
             root.get("accept", value -> new Accepted(TomlSection.texts(value)))
                 .orElse(Accepted.NOTHING));
     int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
-    // "physical" checks the walsender's rows with a second decoder. It gains no speed: its p99 of
-    // 34 ms against 249 to 579 is from before every commit waited for both. It is off since it is
-    // experimental, slower (not measured), and receives the WAL of every database. Turn it on to
-    // look into a doubt about pgoutput. See journal/physical-decoder.md and
-    // journal/bugs/physical-decoders-rows-are-published-unaudited.md.
+    // "physical" keeps that decoder on a minor release that has not been checked, where "auto"
+    // falls
+    // back to the walsender: a p99 of 32 ms against 200 or more on the workload bank. It is off
+    // since such a release may have changed the WAL. Turn it on once its notes show no such change.
+    // See journal/the-default-decoder.md.
     Decoding decoding =
         root.get("decoding", value -> Decoding.parse(TomlSection.text(value)))
             .orElse(Decoding.AUTO);
@@ -135,7 +135,8 @@ public final class ConfigFile {
         apply,
         tls,
         existing,
-        members);
+        members,
+        Topology.AS_CONFIGURED);
   }
 
   private int captures(Optional<SourceUri> source, List<NodeConfig> members, int channels) {

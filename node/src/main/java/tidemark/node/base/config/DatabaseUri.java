@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
   private static final List<String> SSL_MODES =
       List.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
+
+  private static final Set<String> OWN_FILES = Set.of("passfile", LibpqKeywords.SSL_FOLDER);
 
   /** Where the usual builds of PostgreSQL put their sockets. */
   private static final List<String> SOCKET_FOLDERS =
@@ -126,6 +129,27 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
         .filter(password -> password != null && !password.equals(System.getenv("PGPASSWORD")))
         .forEach(password -> all.put("password", password));
     return new DatabaseUri(Map.copyOf(all));
+  }
+
+  /** Without its passwords, and without the files of this user's home that may hold some. */
+  DatabaseUri withoutSecrets() {
+    Map<String, String> all = new HashMap<>(keywords);
+    all.keySet().removeAll(Set.of("password", "sslpassword"));
+    all.keySet().removeAll(OWN_FILES);
+    return new DatabaseUri(Map.copyOf(all));
+  }
+
+  /**
+   * The first of the others that names this database, or else this one with their password file.
+   */
+  DatabaseUri withLoginFrom(List<DatabaseUri> others) {
+    Map<String, String> all = new HashMap<>(others.get(0).keywords);
+    all.keySet().retainAll(OWN_FILES);
+    all.putAll(keywords);
+    return others.stream()
+        .filter(this::isSameDatabase)
+        .findFirst()
+        .orElseGet(() -> new DatabaseUri(Map.copyOf(all)));
   }
 
   private boolean isSameLogin(DatabaseUri other) {

@@ -39,6 +39,19 @@ public record NodeConfig(
     }
   }
 
+  /** Whether one of its roles needs that site's databases. */
+  public boolean worksFor(Site other) {
+    return roles.contains(Role.CAPTURE) || roles.contains(Role.GATE) || appliesTo(other);
+  }
+
+  boolean appliesTo(Site other) {
+    return roles.contains(Role.APPLY) && site.orElse(other.name()).equals(other.name());
+  }
+
+  NodeConfig withWork(Optional<String> otherSite, Set<Role> otherRoles) {
+    return new NodeConfig(name, host, port, forwardedQueue, otherSite, otherRoles, dataDir);
+  }
+
   /** Where the node accepts links from other nodes, if it has the gate or capture role. */
   public InetSocketAddress linkAddress() {
     return new InetSocketAddress(host, port);

@@ -60,6 +60,16 @@ public record Site(
     return Stream.concat(heads.stream(), copies.stream().map(Copy::uri)).toList();
   }
 
+  /** With the first of these that names the same database in the place of each of its own. */
+  public Site withLoginsFrom(List<DatabaseUri> logins) {
+    return withUris(uri -> uri.withLoginFrom(logins));
+  }
+
+  public boolean sharesADatabaseWith(Site other) {
+    return servers().stream()
+        .anyMatch(uri -> other.servers().stream().anyMatch(uri::isSameDatabase));
+  }
+
   public int shards() {
     return copies.get(0).shard().count();
   }

@@ -16,8 +16,7 @@ final class SitesReader {
     List<Site> sites = new ArrayList<>();
     // "continue" publishes past a closed table, so that the other tables stay fresh: a rewrite of a
     // million rows otherwise held a site for 9.3 s. It is off since that table then refuses
-    // readers,
-    // and a lost source takes its changes along. Use it for a site that is only read. See
+    // readers, and a lost source takes its changes along. Use it for a site that is only read. See
     // journal/waiting-for-closed-tables.md.
     boolean waits = waitsForClosedTables(root).orElse(true);
     replica.ifPresent(
@@ -27,10 +26,7 @@ final class SitesReader {
       boolean thisWaits = waitsForClosedTables(all.section(name)).orElse(waits);
       site(all, name).ifPresent(site -> sites.add(site.waitingForClosedTables(thisWaits)));
     }
-    if (sites.stream().map(Site::shards).filter(shards -> shards > 1).distinct().count() > 1) {
-      root.reportProblem(
-          "sites", "the sites differ in shards", "Each must have the same number, or one.");
-    }
+
     List<String> databases =
         sites.stream()
             .flatMap(

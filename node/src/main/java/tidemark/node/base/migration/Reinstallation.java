@@ -38,7 +38,8 @@ public final class Reinstallation {
   private static final Pattern SCHEMA = starting("CREATE SCHEMA (?:IF NOT EXISTS )?");
   private static final Pattern UNNAMED_INDEX = starting("CREATE (?:UNIQUE )?INDEX ON ");
   private static final Pattern DEFINING =
-      Pattern.compile("(CREATE|ALTER) (OR REPLACE )?FUNCTION|CREATE EVENT TRIGGER|REVOKE ");
+      Pattern.compile(
+          "(CREATE|ALTER) (OR REPLACE )?(FUNCTION|ROUTINE)|CREATE EVENT TRIGGER|REVOKE ");
 
   /** The setting that tells whether the last object was created by this transaction. */
   private static final String CREATED = "tidemark.has_created";

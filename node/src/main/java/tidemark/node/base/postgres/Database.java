@@ -33,9 +33,9 @@ public final class Database {
   public static final String TEXT_FORMAT_CLAUSES = String.join(" ", TEXT_FORMAT_SETTINGS);
 
   /**
-   * Nothing that the server's or the role's defaults say may change what our statements do. Nobody
-   * reads notices during a {@code COPY}, so they would block it. The replica's trigger on grants
-   * looks for {@code tidemark.own_session}.
+   * The settings of each of Tidemark's sessions, which override the server's and the role's
+   * defaults. Nobody reads notices during a {@code COPY}, so they would block it. The replica's
+   * trigger on grants looks for {@code tidemark.own_session}.
    */
   private static final String SESSION =
       """

@@ -12,6 +12,9 @@ import java.util.List;
 public record PageRanges(long count, int perPiece, long tableBytes) {
   private static final int MAX_PER_PIECE = 4096;
 
+  /** About 30 ms of work. */
+  private static final int PAGES_PER_DELETE = 512;
+
   /** The pages from {@code first} up to, but not including, {@code end}. */
   public record Range(long first, long end) {
     public String condition() {
@@ -30,13 +33,16 @@ public record PageRanges(long count, int perPiece, long tableBytes) {
 
   /** {@code table} is a name, or an OID in digits. */
   public static PageRanges of(Session session, String table) throws SQLException {
-    return session
-        .first(
-            "SELECT pg_relation_size(t), pg_table_size(t), current_setting('block_size')::int"
-                + " FROM regclassin(?::cstring) t",
-            row -> of(row.getLong(1), row.getLong(2), row.getInt(3)),
-            table)
-        .orElseThrow();
+    return ofAll(session, List.of(table)).get(0);
+  }
+
+  /** The same for each of them, in their order. */
+  public static List<PageRanges> ofAll(Session session, List<String> tables) throws SQLException {
+    return session.list(
+        "SELECT pg_relation_size(t), pg_table_size(t), current_setting('block_size')::int"
+            + " FROM unnest(?::text[]) WITH ORDINALITY given(name, n), regclassin(name::cstring) t ORDER BY n",
+        row -> of(row.getLong(1), row.getLong(2), row.getInt(3)),
+        (Object) tables.toArray(String[]::new));
   }
 
   /** If most bytes are in TOAST, even a few pages are much work, so the pieces are made smaller. */
@@ -58,6 +64,20 @@ public record PageRanges(long count, int perPiece, long tableBytes) {
    */
   public static String between(long first, long end) {
     return "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(first, end);
+  }
+
+  /**
+   * Deletes from page {@code first} on, in short transactions. While one is open no page of any
+   * table can be pruned, so updates would soon find no room on theirs, and need new index entries.
+   */
+  public static void deleteInSteps(Session session, String table, long first, String condition)
+      throws SQLException {
+    long end = countOf(session, table);
+    for (long page = first; page < end; page += PAGES_PER_DELETE) {
+      session.execute(
+          "DELETE FROM %s WHERE %s AND %s"
+              .formatted(table, between(page, page + PAGES_PER_DELETE), condition));
+    }
   }
 
   public int pieces() {

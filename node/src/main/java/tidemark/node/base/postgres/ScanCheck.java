@@ -38,7 +38,10 @@ public final class ScanCheck {
     }
   }
 
-  /** Not as a prepared statement: the driver would keep one for each table. */
+  /**
+   * The first line of a query's result. The statement is not prepared, since the driver would keep
+   * one for each table.
+   */
   private static String firstLine(Session session, String query) throws SQLException {
     try (Statement statement = session.connection().createStatement()) {
       statement.setEscapeProcessing(false);

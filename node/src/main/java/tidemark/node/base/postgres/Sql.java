@@ -41,6 +41,13 @@ public final class Sql {
     return name(parent.schema()) + "." + name(parent.name());
   }
 
+  /** An identifier without its quotes, if it has any. */
+  public static String unquoted(String identifier) {
+    return identifier.startsWith("\"")
+        ? identifier.substring(1, identifier.length() - 1).replace("\"\"", "\"")
+        : identifier;
+  }
+
   public static String columns(Table table) {
     return table.columns().stream().map(c -> name(c.name())).collect(Collectors.joining(", "));
   }

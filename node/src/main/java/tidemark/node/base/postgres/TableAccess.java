@@ -1,6 +1,9 @@
 package tidemark.node.base.postgres;
 
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.schema.Table;
@@ -22,35 +25,42 @@ public record TableAccess(
     Optional<String> reader,
     boolean readsAllRows,
     boolean canCreateRole) {
-  private static final String QUERY = Sql.load(TableAccess.class, "table-access.sql");
+  private static final String BY_NAME = query("to_regclass(?)");
+  private static final String BY_OIDS =
+      "SELECT access.*, name FROM unnest(?::int4[], ?::text[]) given(id, name), LATERAL (\n%s OFFSET 0) access"
+          .formatted(query("given.id::oid"));
 
-  /**
-   * Empty if there is no such table. Unlike a name, an OID can be looked up without rights on its
-   * schema.
-   */
-  public static Optional<TableAccess> find(Session session, Table table) throws SQLException {
-    return find(session, Sql.name(table), table.id(), null);
+  private static String query(String table) {
+    return Sql.template(TableAccess.class, "table-access.sql", Map.of("table", table));
   }
 
-  private static Optional<TableAccess> find(Session session, String table, Object... oidAndName)
-      throws SQLException {
-    return session.first(
-        QUERY,
-        row ->
-            new TableAccess(
-                table,
-                row.getString(1),
-                row.getBoolean(2),
-                Optional.ofNullable(row.getString(3)),
-                row.getBoolean(4),
-                row.getBoolean(5)),
-        oidAndName);
+  /**
+   * Leaves out the tables that are gone. Unlike a name, an OID can be looked up without rights on
+   * its schema.
+   */
+  public static List<TableAccess> ofAll(Session session, List<Table> tables) throws SQLException {
+    return session.list(
+        BY_OIDS,
+        row -> read(row.getString("name"), row),
+        tables.stream().mapToInt(Table::id).toArray(),
+        tables.stream().map(Sql::name).toArray(String[]::new));
   }
 
   /** The session must not be in an old snapshot. */
   public static TableAccess of(Session session, String table) throws SQLException {
-    return find(session, table, null, table)
+    return session
+        .first(BY_NAME, row -> read(table, row), table)
         .orElseThrow(() -> new SQLException("table " + table + " is gone", "42P01"));
+  }
+
+  private static TableAccess read(String table, ResultSet row) throws SQLException {
+    return new TableAccess(
+        table,
+        row.getString(1),
+        row.getBoolean(2),
+        Optional.ofNullable(row.getString(3)),
+        row.getBoolean(4),
+        row.getBoolean(5));
   }
 
   /** Why there is no safe way to read the table, if there is none. */

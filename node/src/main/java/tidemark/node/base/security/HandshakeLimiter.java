@@ -69,7 +69,7 @@ public final class HandshakeLimiter {
         new ScheduledThreadPoolExecutor(
             1,
             task -> {
-              Thread thread = new Thread(task, "lobby");
+              Thread thread = new Thread(task, "ending slow handshakes");
               thread.setDaemon(true);
               return thread;
             });

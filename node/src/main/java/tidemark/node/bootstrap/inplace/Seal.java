@@ -14,7 +14,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.promotion.GeneratedInPlace;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.SwitchoverRecord;
-import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceRemoval;
 import tidemark.node.io.source.objects.SourceStop;
 
 /**
@@ -132,7 +132,8 @@ public record Seal(DatabaseUri uri) {
       Workspace workspace = new Workspace(scope, overridingTheBar(), 1);
       Session session = workspace.session();
       workspace.endSessions("true");
-      SourceObjects.stopWatching(session, installation);
+      session.execute("SET deadlock_timeout = '10ms'"); // For an autovacuum that starts now.
+      SourceRemoval.stopWatching(session, installation);
       Lsn end = session.lsn("SELECT pg_current_wal_insert_lsn()");
       workspace.install();
       workspace.runInOrder(

@@ -9,9 +9,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.SpareConnections;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
+import tidemark.node.io.replica.ddl.ReaderEviction;
 
 /** A database that is being converted, and its record of the steps that are done. */
 public final class Workspace {
@@ -45,11 +47,13 @@ public final class Workspace {
   private final Session session;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  Workspace(Scope scope, DatabaseUri uri, int connections) throws SQLException {
+  Workspace(Scope scope, DatabaseUri uri, int wantedConnections) throws SQLException {
     this.scope = scope;
-    this.connections = connections;
     database = Database.replica(uri);
     session = open();
+    // A sync has as many again.
+    connections = Math.max(1, SpareConnections.upTo(2L * wantedConnections, session) / 2);
+    scope.own(ReaderEviction.clearClosedServer(database, PURPOSE));
     // Those of a command that was killed may still be amid a statement.
     endSessions("application_name IN ('tidemark " + PURPOSE + "', 'tidemark load')");
   }
@@ -69,6 +73,10 @@ public final class Workspace {
     return opened;
   }
 
+  int connections() {
+    return connections;
+  }
+
   Session session() {
     return session;
   }
@@ -82,10 +90,11 @@ public final class Workspace {
     }
   }
 
+  /** Autovacuum goes too: it would give way only after {@code deadlock_timeout}. */
   void endSessions(String condition) throws SQLException {
     String query =
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()"
-            + " AND usesysid IS NOT NULL AND backend_start < %s AND %s"
+            + " AND backend_start < %s AND (usesysid IS NOT NULL AND %s OR backend_type = 'autovacuum worker')"
                 .formatted(Sql.literal(session.text("SELECT clock_timestamp()")), condition);
     while (!session.texts(query).isEmpty()) {
       session.execute("SELECT pg_sleep(0.005)");

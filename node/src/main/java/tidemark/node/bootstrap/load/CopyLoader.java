@@ -1,6 +1,5 @@
 package tidemark.node.bootstrap.load;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.io.OutputStream;
 import java.sql.SQLException;
@@ -16,7 +15,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.postgresql.copy.PGCopyOutputStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
@@ -26,6 +24,7 @@ import tidemark.core.schema.UserType;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.SqlTasks;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.definitions.DefinitionReading;
@@ -88,7 +87,8 @@ public final class CopyLoader {
     }
 
     private void end() throws SQLException {
-      session.execute("COMMIT");
+      // No hint bit is set before its commit is flushed.
+      session.execute("SET LOCAL synchronous_commit = on; COMMIT");
       hintBits.follow(session, start);
       idle.add(session);
     }
@@ -113,6 +113,7 @@ public final class CopyLoader {
   private volatile Set<Integer> reduced = Set.of();
   private volatile boolean mayHaveTypes;
   private volatile int connections = 1;
+  private volatile String begin = "BEGIN";
   private volatile Runnable afterCommit = () -> {};
 
   public CopyLoader(Scope scope, Copy copy, int attempt) {
@@ -125,6 +126,11 @@ public final class CopyLoader {
   /** How many connections may create tables at once. */
   void createWith(int connections) {
     this.connections = connections;
+  }
+
+  /** For a caller that ends with a synchronous commit of its own on the copy. */
+  public void commitWithoutWaiting() {
+    begin = "BEGIN; SET LOCAL synchronous_commit = off";
   }
 
   /** The listener hears of each transaction that the copy has finished, other than a load. */
@@ -192,7 +198,7 @@ public final class CopyLoader {
    * Closes, on this server, the tables whose rows were rejected. They are emptied and given their
    * key, so that their storage is what later schema changes expect.
    */
-  public void quarantineRejected(Lsn since) throws SQLException {
+  void quarantineRejected(Lsn since) throws SQLException {
     for (Table table : created.held().tables()) {
       if (rejections.containsKey(table.id())) {
         TableLayout layout = new TableLayout(table);
@@ -245,7 +251,8 @@ public final class CopyLoader {
   }
 
   /**
-   * So that placeholders have their types. One that is rejected is tried again by {@link #create}.
+   * Creates the extensions first, so that placeholders have their types. One that is rejected is
+   * tried again by {@link #create}.
    */
   private void createExtensions(Catalog catalog) throws SQLException {
     for (UserType type : catalog.types().stream().filter(UserType::isOfExtension).toList()) {
@@ -281,7 +288,7 @@ public final class CopyLoader {
    * One task for each index, largest table first; they may run in parallel. An index build gets its
    * parallel workers when it starts or not at all, so each asks only for its share of them.
    */
-  public List<Task> indexTasks() throws SQLException {
+  List<Task> indexTasks() throws SQLException {
     Catalog catalog = created.held();
     Map<Table, Double> bytes = new HashMap<>();
     double all = 1;
@@ -333,11 +340,11 @@ public final class CopyLoader {
    * their own. Before PostgreSQL 18 a parent's children have to be named too, or the planner
    * assumes ten pages for an empty undo table.
    */
-  public List<Task> analyzeTasks() {
+  List<Task> analyzeTasks() {
     return created.held().tables().stream()
         .map(TableLayout::new)
-        .flatMap(layout -> Stream.of(layout.current(), layout.undo(), layout.versions()))
-        .<Task>map(table -> () -> execute("ANALYZE " + table))
+        .map(layout -> String.join(", ", layout.current(), layout.undo(), layout.versions()))
+        .<Task>map(tables -> () -> execute("ANALYZE " + tables))
         .toList();
   }
 
@@ -379,16 +386,7 @@ public final class CopyLoader {
                     failed.set(true);
                   }
                 }));
-    try {
-      scope.runAll("create", connections, tasks);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new SQLException("creating the tables was interrupted", "08006", e);
-    } catch (Exception e) {
-      Throwables.throwIfInstanceOf(e, SQLException.class);
-      Throwables.throwIfUnchecked(e);
-      throw new SQLException(e.getMessage(), "08006", e);
-    }
+    SqlTasks.runAll(scope, "creating the tables", connections, tasks);
     return committed;
   }
 
@@ -433,7 +431,7 @@ public final class CopyLoader {
       session.execute(
           "SET maintenance_work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
     }
-    session.execute("BEGIN");
+    session.execute(begin);
     if (!session.queryBoolean("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {
       throw Installation.takenOver();
     }

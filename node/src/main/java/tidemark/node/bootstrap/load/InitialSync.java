@@ -70,7 +70,8 @@ public final class InitialSync {
 
   /**
    * Runs the load; the copies will refuse readers below {@code since}. Returns their catalog, in
-   * which any table that was altered after the snapshot was taken is closed.
+   * which any table that was altered after the snapshot was taken is closed. The result is durable
+   * once the caller has attached each copy, on a session that it had opened before.
    */
   public Catalog run(Scope scope, Lsn since, int connections) throws Exception {
     long started = System.nanoTime();
@@ -84,21 +85,16 @@ public final class InitialSync {
       List<TableSync> tables =
           catalog.tables().stream()
               .filter(table -> !catalog.closed().containsKey(table.id()))
-              .map(table -> new TableSync(snapshot, router.route(table.id()).orElseThrow(), meter))
+              .map(
+                  table ->
+                      new TableSync(scope, snapshot, router.route(table.id()).orElseThrow(), meter))
               .toList();
-      for (Map.Entry<Shard, CopyLoader> shard : loaders.entrySet()) {
-        shard.getValue().afterEachCommit(snapshot::progressed);
-        shard.getValue().createWith(connections);
-        if (first.isPresent()) {
-          shard.getValue().expect(first.get(), snapshot.lsn());
-        }
-        create(shard.getKey(), shard.getValue(), tables, since);
-      }
+      create(scope, tables, since, connections, first);
       load(scope, tables, meter, connections);
       snapshot.release();
       Catalog built = closeLeftOut(tables, since);
-      index(scope, since, meter, connections);
-      storeDefinitions(atSnapshot);
+      Task defining = () -> storeDefinitions(atSnapshot);
+      finish(scope, loaders.values(), since, meter, connections, List.of(defining));
       LOG.info(
           "copied {} rows in {} ms, and kept {} from an earlier attempt",
           meter.copiedRows(),
@@ -135,17 +131,35 @@ public final class InitialSync {
     meter.copy(scope, connections, tasks(resumed, TableSync::loads));
   }
 
-  private void index(Scope scope, Lsn since, SyncProgressMeter meter, int connections)
+  /**
+   * Indexes and analyzes copies that have their rows, whether from the source or from a peer.
+   *
+   * @param last tasks that run beside the last step
+   */
+  public static void finish(
+      Scope scope,
+      Collection<CopyLoader> loaders,
+      Lsn since,
+      SyncProgressMeter meter,
+      int connections,
+      List<Task> last)
       throws Exception {
-    List<Task> indexes = new ArrayList<>();
-    for (CopyLoader loader : loaders.values()) {
-      indexes.addAll(loader.indexTasks());
-    }
-    meter.step(scope, "building the indexes", connections, indexes);
-    for (CopyLoader loader : loaders.values()) {
+    Task indexing =
+        () ->
+            EachShard.run(
+                scope, loaders, each -> () -> scope.runAll("copy", connections, each.indexTasks()));
+    meter.step(scope, "building the indexes", 1, List.of(indexing));
+    for (CopyLoader loader : loaders) {
       loader.quarantineRejected(since);
     }
-    meter.step(scope, "analyzing", connections, tasks(loaders.values(), CopyLoader::analyzeTasks));
+    List<Task> rest = new ArrayList<>(last);
+    rest.add(
+        () ->
+            EachShard.run(
+                scope,
+                loaders,
+                each -> () -> scope.runAll("copy", connections, each.analyzeTasks())));
+    meter.step(scope, "analyzing", rest.size(), rest);
   }
 
   private Catalog closeLeftOut(List<TableSync> tables, Lsn since) throws SQLException {
@@ -183,16 +197,33 @@ public final class InitialSync {
     return tables;
   }
 
-  private void create(Shard shard, CopyLoader loader, List<TableSync> tables, Lsn since)
-      throws SQLException {
-    Map<Integer, Map<Integer, FinishedPieces.Done>> done = loader.pieces().all();
-    List<Table> kept = new ArrayList<>();
-    for (TableSync copy : tables) {
-      if (copy.addTarget(shard, loader, done.getOrDefault(copy.table().id(), Map.of()))) {
-        kept.add(copy.table());
+  private void create(
+      Scope scope,
+      List<TableSync> tables,
+      Lsn since,
+      int connections,
+      Optional<DefinitionReading> first)
+      throws Exception {
+    List<Task> creations = new ArrayList<>();
+    for (Map.Entry<Shard, CopyLoader> shard : loaders.entrySet()) {
+      CopyLoader loader = shard.getValue();
+      loader.afterEachCommit(snapshot::progressed);
+      loader.createWith(connections);
+      loader.commitWithoutWaiting();
+      if (first.isPresent()) {
+        loader.expect(first.get(), snapshot.lsn());
       }
+      Map<Integer, Map<Integer, FinishedPieces.Done>> done = loader.pieces().all();
+      List<Table> kept = new ArrayList<>();
+      for (TableSync copy : tables) {
+        if (copy.addTarget(
+            shard.getKey(), loader, done.getOrDefault(copy.table().id(), Map.of()))) {
+          kept.add(copy.table());
+        }
+      }
+      creations.add(() -> loader.create(router.catalog(), since, kept));
     }
-    loader.create(router.catalog(), since, kept);
+    EachShard.run(scope, creations, creation -> creation);
   }
 
   private void storeDefinitions(Optional<DefinitionReading> atSnapshot) throws SQLException {

@@ -1,6 +1,8 @@
 package tidemark.node.bootstrap.load;
 
+import com.google.common.collect.Maps;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -112,7 +114,9 @@ final class StorageBuilder {
   private void removeAllBut(Set<Integer> kept) throws SQLException {
     kept.removeAll(catalog.reductions().keySet());
     loader.pieces().forgetAllBut(kept);
-    loader.executeEach(loader.fenced(views()::clear));
+    List<String> clearing = new ArrayList<>(loader.fenced(views()::clear));
+    clearing.removeAll(tryInParallel(Maps.toMap(clearing, script -> script)));
+    loader.executeEach(clearing);
     loader.executeEach(loader.texts(leftovers(kept)));
   }
 
@@ -166,9 +170,7 @@ final class StorageBuilder {
 
   /** Returns false if the catalog had to be reduced. */
   private boolean createEach(Map<Integer, String> scriptsByRelation) throws SQLException {
-    int worthwhile = Math.min(connections, scriptsByRelation.size() / SCRIPTS_FOR_EACH_CONNECTION);
-    Set<Integer> made =
-        worthwhile > 1 ? loader.tryInParallel(scriptsByRelation, worthwhile) : Set.of();
+    Set<Integer> made = tryInParallel(scriptsByRelation);
     boolean all = true;
     for (Map.Entry<Integer, String> each : scriptsByRelation.entrySet()) {
       Optional<String> error =
@@ -179,6 +181,12 @@ final class StorageBuilder {
       }
     }
     return all;
+  }
+
+  /** Returns the keys of the scripts that have committed. */
+  private <K> Set<K> tryInParallel(Map<K, String> scripts) throws SQLException {
+    int worthwhile = Math.min(connections, scripts.size() / SCRIPTS_FOR_EACH_CONNECTION);
+    return worthwhile > 1 ? loader.tryInParallel(scripts, worthwhile) : Set.of();
   }
 
   private Optional<String> attempt(String script) throws SQLException {

@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -26,6 +26,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.CopyDataReader;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.StoredValueCheck;
@@ -50,13 +51,15 @@ final class TableSync {
     }
   }
 
+  private final Scope scope;
   private final Source.Snapshot snapshot;
   private final Router.Route route;
   private final SyncProgressMeter meter;
   private final List<Target> targets = new ArrayList<>();
   private volatile Optional<SchemaChange.Close> leftOut = Optional.empty();
 
-  TableSync(Source.Snapshot snapshot, Router.Route route, SyncProgressMeter meter) {
+  TableSync(Scope scope, Source.Snapshot snapshot, Router.Route route, SyncProgressMeter meter) {
+    this.scope = scope;
     this.snapshot = snapshot;
     this.route = route;
     this.meter = meter;
@@ -246,16 +249,17 @@ final class TableSync {
     }
   }
 
-  private void load(int piece) throws IOException, SQLException {
+  private void load(int piece) throws Exception {
     FinishedPieces.PieceId name = new FinishedPieces.PieceId(table(), piece);
     for (Map.Entry<Long, List<Target>> group : outdatedTargets(piece).entrySet()) {
       boolean whole = group.getKey() == Source.Snapshot.NO_HORIZON;
       BitSet places = whole ? new BitSet() : group.getValue().get(0).loader().pieces().places(name);
       long kept = places.cardinality();
-      Map<Shard, CopyLoader.Load> loads = new LinkedHashMap<>();
-      for (Target target : group.getValue()) {
-        loads.put(target.shard(), target.loader().beginTagged(table()));
-      }
+      Map<Shard, CopyLoader.Load> loads = new ConcurrentHashMap<>();
+      EachShard.run(
+          scope,
+          group.getValue(),
+          target -> () -> loads.put(target.shard(), target.loader().beginTagged(table())));
       RowDistributor distributor = new RowDistributor(route, name, loads, places);
       try {
         snapshot.read(table(), piece, group.getKey(), distributor);
@@ -265,22 +269,26 @@ final class TableSync {
         }
         throw e;
       }
-      for (Target target : group.getValue()) {
-        FinishedPieces.Done done =
-            new FinishedPieces.Done(
-                target.stamp(),
-                snapshot.slot().name(),
-                snapshot.lsn(),
-                snapshot.horizon(),
-                kept + distributor.rows());
-        try {
-          target.loader().pieces().finish(loads.get(target.shard()), name, done, places);
-        } catch (SQLException e) {
-          loads.get(target.shard()).abandon();
-          target.loader().reject(table(), e);
-        }
-      }
+      long rows = kept + distributor.rows();
+      EachShard.run(
+          scope,
+          group.getValue(),
+          target -> () -> finish(target, loads.get(target.shard()), name, rows, places));
       meter.copied(distributor.rows(), whole ? snapshot.size(table(), piece) : 0);
+    }
+  }
+
+  private void finish(
+      Target target, CopyLoader.Load load, FinishedPieces.PieceId name, long rows, BitSet places)
+      throws SQLException {
+    FinishedPieces.Done done =
+        new FinishedPieces.Done(
+            target.stamp(), snapshot.slot().name(), snapshot.lsn(), snapshot.horizon(), rows);
+    try {
+      target.loader().pieces().finish(load, name, done, places);
+    } catch (SQLException e) {
+      load.abandon();
+      target.loader().reject(table(), e);
     }
   }
 }

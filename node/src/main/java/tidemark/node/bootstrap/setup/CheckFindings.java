@@ -68,6 +68,11 @@ public record CheckFindings(
         setUp, servers, decoding, Stream.concat(errors.stream(), more.stream()).toList(), warnings);
   }
 
+  /** What is wrong with the heads and copies that are about to be added to a running replicator. */
+  public static List<Problem> ofAdded(Config config, List<DatabaseUri> added) {
+    return added.isEmpty() ? List.of() : new Collector(config).collectOf(added);
+  }
+
   @JsonProperty
   public boolean ok() {
     return errors.isEmpty();
@@ -114,14 +119,7 @@ public record CheckFindings(
               decoder(Database.source(uri), session);
             });
       }
-      for (Site site : config.sites()) {
-        errors.addAll(new SiteLocaleCheck(site).problems());
-        site.heads()
-            .forEach(head -> visit("head", head, (scope, session) -> head(site, head, session)));
-        for (Copy copy : site.copies()) {
-          visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
-        }
-      }
+      config.sites().forEach(site -> visit(site, site.servers()));
       if (errors.isEmpty()) {
         warnings.addAll(PromotionReadiness.warnings(config));
       }
@@ -129,6 +127,36 @@ public record CheckFindings(
       nodes();
       return new CheckFindings(
           setUp, servers, decoding, List.copyOf(errors), List.copyOf(warnings));
+    }
+
+    List<Problem> collectOf(List<DatabaseUri> added) {
+      // The others may be down. They are asked only so that none is added under a second address.
+      if (config.source() instanceof DatabaseUri uri) {
+        visit("source", uri, this::source);
+      }
+      config.servers().stream()
+          .filter(uri -> !added.contains(uri))
+          .forEach(uri -> visit("replica", uri, (scope, session) -> {}));
+      errors.clear();
+      List<Site> sites =
+          config.sites().stream()
+              .filter(site -> site.servers().stream().anyMatch(added::contains))
+              .toList();
+      sites.forEach(site -> visit(site, added));
+      errors.addAll(new DifferenceCheck(config.withSites(sites)).refusals(true));
+      return List.copyOf(errors);
+    }
+
+    private void visit(Site site, List<DatabaseUri> chosen) {
+      errors.addAll(new SiteLocaleCheck(site).problems());
+      site.heads().stream()
+          .filter(chosen::contains)
+          .forEach(head -> visit("head", head, (scope, session) -> head(site, head, session)));
+      for (Copy copy : site.copies()) {
+        if (chosen.contains(copy.uri())) {
+          visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
+        }
+      }
     }
 
     private void visit(String role, DatabaseUri uri, Check look) {

@@ -8,8 +8,8 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.head.HeadInstaller;
 import tidemark.node.io.replica.head.HeadLayout;
-import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.io.source.Source;
 
 /**
@@ -33,7 +33,7 @@ record EmptiedHeads(Config config, Source source, Setup previous) {
       HeadLayout layout =
           new HeadLayout(
               site, previous.plan(), previous.id(), previous.queues(), config.apply().evictAfter());
-      HeadSession.holdNames(session, head, layout, source.inspect(scope, true).catalog());
+      HeadInstaller.holdNames(session, head, layout, source.inspect(scope, true).catalog());
     }
   }
 }

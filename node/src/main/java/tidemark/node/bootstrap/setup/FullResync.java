@@ -123,8 +123,7 @@ public final class FullResync {
       checked(first, present, floor).save(first);
       LOG.info(
           "discarding slot {} and the queues, to resync all tables", present.get().slot().name());
-      Setup.discard(leadership);
-      new SchemaHistory(zooKeeper, present.get()).erase();
+      new QueueSuccession(zooKeeper, leadership).discard(present.get());
     }
   }
 
@@ -144,8 +143,7 @@ public final class FullResync {
         && !StoredDirection.outdates(zooKeeper, present.get())
         && hasLostSlot(present.get())) {
       LOG.warn("the queues are older than the last resync, so they are rebuilt from the source");
-      Setup.discard(leadership);
-      new SchemaHistory(zooKeeper, present.get()).erase();
+      new QueueSuccession(zooKeeper, leadership).discard(present.get());
     }
   }
 

@@ -2,9 +2,11 @@ package tidemark.node.bootstrap.setup;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
@@ -20,6 +22,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.PromotedPeers;
+import tidemark.node.io.replica.RetiredCheck;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.source.Source;
 
@@ -35,6 +38,17 @@ public final class Preflight {
    */
   public record Warnings(List<Problem> outages, List<Problem> unfitTables) {}
 
+  /** An inspection that has found nothing to prevent a start. */
+  private record Passed(List<?> question, Source.Inspection found, long atNanos) {}
+
+  private static final Duration PASSED_FOR = Duration.ofSeconds(30);
+
+  /**
+   * {@code run} checks before it writes anything, and its capture again a moment later. Inspecting
+   * a thousand tables takes a second, so that one check may use the first's findings.
+   */
+  private static final AtomicReference<Passed> FOR_CAPTURE = new AtomicReference<>();
+
   private final Config config;
   private final Copy first;
   private final Source source;
@@ -43,6 +57,7 @@ public final class Preflight {
   private final List<Problem> outages = new ArrayList<>();
   private final List<Problem> unfitTables = new ArrayList<>();
   private Optional<String> sourceEncoding = Optional.empty();
+  private Optional<Passed> inspection = Optional.empty();
   private boolean slotLost;
   private boolean promoted;
 
@@ -114,6 +129,7 @@ public final class Preflight {
               } else if (!preflight.outages.isEmpty()) {
                 throw new ProblemException(preflight.outages);
               }
+              preflight.inspection.ifPresent(FOR_CAPTURE::set);
             });
   }
 
@@ -189,7 +205,9 @@ public final class Preflight {
     }
     try {
       Session session = replica.open(scope, "check");
-      Optional<Problem> promotion = PromotedCheck.problem(session, replica.uri());
+      Optional<Problem> retirement = RetiredCheck.problem(session, replica.uri());
+      Optional<Problem> promotion =
+          PromotedCheck.problem(session, replica.uri()).or(() -> retirement);
       if (promotion.isPresent()) {
         promoted = true;
         problems.add(promotion.get());
@@ -252,7 +270,14 @@ public final class Preflight {
   /** {@code mayHaveSlot} means that an earlier start of ours may itself hold the last free slot. */
   private void checkSource(Scope scope, boolean mayHaveSlot) {
     try {
-      Source.Inspection found = source.inspect(scope, mayHaveSlot);
+      List<?> question = List.of(config.source(), config.selection(), mayHaveSlot);
+      Optional<Passed> earlier =
+          Optional.ofNullable(FOR_CAPTURE.getAndSet(null))
+              .filter(passed -> passed.question().equals(question))
+              .filter(passed -> System.nanoTime() - passed.atNanos() < PASSED_FOR.toNanos());
+      Source.Inspection found =
+          earlier.isPresent() ? earlier.get().found() : source.inspect(scope, mayHaveSlot);
+      inspection = Optional.of(new Passed(question, found, System.nanoTime()));
       isSourceRight = true;
       sourceEncoding = Optional.of(found.encoding());
       problems.addAll(found.problems());

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import tidemark.core.ProblemException;
@@ -14,6 +15,7 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.SourceMessageCodec;
+import tidemark.node.base.task.Task;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
@@ -53,6 +55,9 @@ public final class SchemaHistory {
   /** Ends the name of a znode which says that the entries before its LSN have been deleted. */
   private static final String FORGOTTEN = "-";
 
+  /** Stands for the commit of the set-up's catalog, which has no entry. */
+  private static final long SET_UP = 0;
+
   /** How far every copy has come, and how far every queue. */
   public record Passed(Lsn consistent, Lsn gate) {}
 
@@ -65,16 +70,24 @@ public final class SchemaHistory {
     }
   }
 
-  /** The schema changes of one commit, and the commit whose catalog they apply to. */
+  /**
+   * The schema changes of one commit, and the commit whose catalog they apply to, or {@link
+   * #SET_UP}.
+   */
   record Delta(long previous, List<String> schemaChanges) {}
 
-  /** The entries that this instance has added since its last whole one. */
+  /** The entries since the last whole one. */
   private record Chain(long last, int length, long characters) {}
+
+  private record Found(Catalog catalog, Chain chain) {}
 
   private final ZooKeeperSession zooKeeper;
   private final Setup setup;
   private final String folder;
   private Optional<Chain> chain = Optional.empty();
+
+  /** What {@link #resumeAt} gave, until an entry is added. */
+  private Optional<Found> resumed = Optional.empty();
 
   public SchemaHistory(ZooKeeperSession zooKeeper, Setup setup) {
     this.zooKeeper = zooKeeper;
@@ -88,28 +101,49 @@ public final class SchemaHistory {
 
   /** The catalog at an LSN that capture has read, and whose WAL the source may not yet recycle. */
   public Catalog at(Lsn lsn) throws Exception {
+    return find(lsn).catalog();
+  }
+
+  /** The same for a capture that goes on from there, whose first entry then need not be whole. */
+  public synchronized Catalog resumeAt(Lsn lsn) throws Exception {
+    resumed = Optional.of(find(lsn));
+    return resumed.get().catalog();
+  }
+
+  private Found find(Lsn lsn) throws Exception {
     List<String> names = zooKeeper.children(folder);
     if (names.stream().anyMatch(name -> name.endsWith(FORGOTTEN) && commitOf(name) > lsn.bits())) {
       throw new ForgottenException(lsn);
     }
     NavigableMap<Long, Boolean> whole = entries(names);
-    Long since = whole.floorKey(lsn.bits());
-    if (since == null) {
-      return setup.catalog();
-    }
+    long last = Objects.requireNonNullElse(whole.floorKey(lsn.bits()), SET_UP);
+    long since = last;
     Deque<Delta> deltas = new ArrayDeque<>();
-    while (!whole.getOrDefault(since, false)) {
+    while (since != SET_UP && !whole.getOrDefault(since, false)) {
       deltas.push(zooKeeper.read(folder + "/" + since + DELTA, Delta.class).orElseThrow());
       since = deltas.element().previous();
     }
-    Catalog catalog = zooKeeper.read(folder + "/" + since, Catalog.class).orElseThrow();
+    Catalog catalog =
+        since == SET_UP
+            ? setup.catalog()
+            : zooKeeper.read(folder + "/" + since, Catalog.class).orElseThrow();
+    long characters = 0;
     for (Delta delta : deltas) {
       for (String encodedChange : delta.schemaChanges()) {
+        characters += encodedChange.length();
         catalog =
             ((SchemaChange) SourceMessageCodec.CODEC.read(encodedChange))
                 .applyTo(catalog)
                 .catalog();
       }
+    }
+    return new Found(catalog, new Chain(last, deltas.size(), characters));
+  }
+
+  private static Catalog after(Catalog start, List<SchemaChange> schemaChanges) {
+    Catalog catalog = start;
+    for (SchemaChange schemaChange : schemaChanges) {
+      catalog = schemaChange.applyTo(catalog).catalog();
     }
     return catalog;
   }
@@ -129,6 +163,12 @@ public final class SchemaHistory {
   public synchronized void add(
       Lsn commit, Catalog catalog, List<SchemaChange> schemaChanges, Passed passed)
       throws Exception {
+    if (resumed.isPresent()
+        && schemaChanges.size() <= LONGEST_CHAIN
+        && after(resumed.get().catalog(), schemaChanges).equals(catalog)) {
+      chain = Optional.of(resumed.get().chain());
+    }
+    resumed = Optional.empty();
     Optional<Chain> before =
         chain.filter(it -> it.length() < LONGEST_CHAIN && it.last() < commit.bits());
     chain = Optional.empty(); // Until this entry is known to be there.
@@ -199,9 +239,10 @@ public final class SchemaHistory {
   }
 
   void erase() throws Exception {
-    for (String entry : zooKeeper.children(folder)) {
-      zooKeeper.delete(folder + "/" + entry);
-    }
+    ZooKeeperSession.together(
+        zooKeeper.children(folder).stream()
+            .<Task>map(entry -> () -> zooKeeper.delete(folder + "/" + entry))
+            .toList());
     zooKeeper.delete(folder);
   }
 

@@ -4,14 +4,20 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
 import tidemark.core.Problem;
 import tidemark.core.capture.EarlyClosures;
 import tidemark.core.capture.NewQueues;
+import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueuesId;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.VersionedFormat;
+import tidemark.core.replan.Replan;
 import tidemark.core.routing.CapturePartition;
 import tidemark.core.routing.RoutingPlan;
 import tidemark.core.routing.RoutingPlanner;
@@ -35,13 +41,16 @@ import tidemark.node.io.source.Source;
  * @param id identifies this replicator on every copy
  * @param catalog as it was at {@code start}. Later ones are in the {@link SchemaHistory}, and on
  *     each copy.
- * @param plans each applies from its LSN on; so far there is only ever one
+ * @param plans that of the initial sync and, after a replan, the one in force
  * @param queues distinguishes these queues from any earlier ones, whose frames had other boundaries
  * @param start the LSN from which these queues follow the WAL
  * @param madeAt nothing above this LSN was published before these queues were made
  * @param vouched the copies had taken nothing above this LSN then, so capture may add commits of
  *     its own only above it
  * @param lsnEra see {@link tidemark.core.switchover.LsnEra}
+ * @param replanned whether a replan or a switchover has made the plan, which then overrules the
+ *     configuration
+ * @param predecessor null unless these queues are those of a replan
  */
 public record Setup(
     int format,
@@ -55,7 +64,15 @@ public record Setup(
     Lsn start,
     Lsn madeAt,
     Lsn vouched,
-    int lsnEra) {
+    int lsnEra,
+    boolean replanned,
+    Predecessor predecessor) {
+  /**
+   * The queues that ended at {@code start}, with the time and the digest of their last watermark.
+   * Capture goes on from those as after any restart.
+   */
+  public record Predecessor(long queues, long micros, CommitDigest unnoted) {}
+
   private static final String PATH = Znodes.SETUP;
   private static final long WATCH_MILLIS = 500;
 
@@ -78,30 +95,79 @@ public record Setup(
 
   /** The result of an initial sync. The queues begin where the plan does, at the snapshot's LSN. */
   static Setup first(
-      String id, Source.Slot slot, Catalog catalog, RoutingPlan plan, Config config, int lsnEra) {
+      String id,
+      Source.Slot slot,
+      Catalog catalog,
+      RoutingPlan plan,
+      Config config,
+      int lsnEra,
+      boolean replanned) {
     return new Setup(
         VersionedFormat.STATE.written(),
         id,
         slot,
         catalog,
-        config.shards(),
+        plan.shards(),
         config.captures(),
         List.of(plan),
         new SecureRandom().nextLong(),
         plan.since(),
         plan.since(),
         plan.since(),
-        lsnEra);
+        lsnEra,
+        replanned,
+        null);
   }
 
   /**
    * The set-up that follows this one when the stream is reversed. The tables have other ids now, so
-   * they are planned anew.
+   * they keep their channels by name.
    */
   public Setup reversed(Source.Slot next, Catalog tables, Lsn since, Lsn oldEnd, Config config) {
+    Map<String, List<Integer>> byName = new HashMap<>();
+    catalog.tables().forEach(table -> byName.put(table.qualifiedName(), plan().slicesOf(table)));
     RoutingPlan plan =
-        new RoutingPlanner(channels(), config.shards(), config.plan()).plan(tables.tables(), since);
-    return first(id, next, tables, plan, config, since.covers(oldEnd) ? lsnEra : lsnEra + 1);
+        new RoutingPlanner(channels(), plan().shards(), byName).plan(tables.tables(), since);
+    return first(id, next, tables, plan, config, since.covers(oldEnd) ? lsnEra : lsnEra + 1, true);
+  }
+
+  /** The set-up that follows this one in a replan. */
+  public Setup after(Replan.Ready end, RoutingPlan next, Catalog tables) {
+    Lsn at = end.at().lsn();
+    return new Setup(
+        VersionedFormat.STATE.written(),
+        id,
+        slot,
+        tables,
+        next.shards(),
+        captures,
+        List.of(plans.get(0), next.from(at)),
+        QueuesId.successor(queues, new SecureRandom().nextLong()),
+        at,
+        madeAt.max(at),
+        vouched.max(at),
+        lsnEra,
+        true,
+        new Predecessor(queues, end.at().micros(), end.unnoted()));
+  }
+
+  boolean succeeds(Setup other) {
+    return succeeds(other.queues);
+  }
+
+  /** Whether a replan has put these queues in the place of those. */
+  public boolean succeeds(long earlierQueues) {
+    return predecessor != null && predecessor.queues() == earlierQueues;
+  }
+
+  /** The watermark of a queue that has no frame yet. */
+  public TimedLsn firstWatermark() {
+    return new TimedLsn(start, predecessor == null ? 0 : predecessor.micros());
+  }
+
+  /** The digest that goes with {@link #firstWatermark}. */
+  public CommitDigest firstDigest() {
+    return predecessor == null ? CommitDigest.NONE : predecessor.unnoted();
   }
 
   /** Empty until the initial sync is complete. */
@@ -128,15 +194,15 @@ public record Setup(
     scope.spawn(
         "watching the set-up",
         () -> {
-          for (long confirmed = -1; ; Thread.sleep(WATCH_MILLIS)) {
+          for (long confirmed = -1; ; ) {
             try {
-              long creation = zooKeeper.creation(PATH);
-              if (creation != confirmed) {
+              long written = zooKeeper.lastWrite(PATH, confirmed, WATCH_MILLIS);
+              if (written != confirmed) {
                 confirmCurrent(zooKeeper);
-                confirmed = creation;
+                confirmed = written;
               }
             } catch (KeeperException e) {
-              // No role stops because ZooKeeper is unavailable.
+              Thread.sleep(WATCH_MILLIS); // No role stops because ZooKeeper is unavailable.
             }
           }
         });
@@ -192,31 +258,62 @@ public record Setup(
         next.start(),
         now,
         EarlyClosures.aligned(taken),
-        lsnEra);
+        lsnEra,
+        replanned,
+        null);
   }
 
-  /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
+  /**
+   * The plan decides what each queue holds, so the configuration cannot change it afterwards. Nor
+   * does it have to follow a replan.
+   */
   List<Problem> conflictsWith(Config config) {
     List<Problem> problems = new ArrayList<>();
-    if (config.channels().orElse(channels()) != channels()) {
-      problems.add(conflict("the number of channels", "The replica was set up with " + channels()));
+    if (!replanned && config.channels().orElse(channels()) != channels()) {
+      problems.add(
+          needsReplan(
+              "the number of channels",
+              "The replica was set up with " + channels(),
+              " --channels " + config.channels().getAsInt()));
     }
-    if (config.shards() != shards && config.shards() != 1) {
-      problems.add(conflict("the number of shards", "The replica was set up with " + shards));
-    }
+    misfitOfShards(config).ifPresent(problems::add);
     if (config.captures() != captures) {
       problems.add(conflict("the number of captures", "The replica was set up with " + captures));
     }
     for (Table table : catalog.tables()) {
       List<Integer> stored = plan().slicesOf(table);
-      if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)) {
+      if (!replanned && !config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)) {
         problems.add(
-            conflict(
+            needsReplan(
                 "the plan for " + table.qualifiedName(),
-                "The table was set up on channels " + stored));
+                "The table was set up on channels " + stored,
+                " --config NEW_FILE"));
       }
     }
     return problems;
+  }
+
+  private static Problem needsReplan(String what, String asItWas, String options) {
+    return new Problem(
+        what + " cannot change at a start",
+        asItWas + ".",
+        "Change it back, start Tidemark, and run \"tidemark replan%s\".".formatted(options));
+  }
+
+  /** Each shard of a site has to hold the same number of the plan's buckets. */
+  public Optional<Problem> misfitOfShards(Config config) {
+    int buckets = plan().shards();
+    return config.sites().stream()
+        .filter(site -> buckets % site.shards() != 0)
+        .findFirst()
+        .map(
+            site ->
+                new Problem(
+                    "the number of shards of site %s does not fit the plan".formatted(site.name()),
+                    "The plan's number of buckets is %d, which is no multiple of %d."
+                        .formatted(buckets, site.shards()),
+                    "With the sites as they were, run \"tidemark replan --buckets %d\" first."
+                        .formatted(config.shards())));
   }
 
   private static Problem conflict(String what, String asItWas) {

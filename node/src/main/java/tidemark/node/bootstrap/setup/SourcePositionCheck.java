@@ -14,7 +14,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.SlotProblems;
-import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.WalReaders;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 
@@ -63,7 +63,7 @@ public final class SourcePositionCheck {
     try (Scope scope = new Scope()) {
       Session session = source.open(scope, "wait");
       Optional<String> idleSlots =
-          session.first(IDLE_SLOTS, row -> row.getString(1), SourceObjects.physicalReader(""));
+          session.first(IDLE_SLOTS, row -> row.getString(1), WalReaders.physicalReader(""));
       return new Look(endOfWal(config, session, replica), idleSlots);
     } catch (SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));

@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.setup;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +78,25 @@ public final class StoredAdmissions {
       requests.removeIf(CompletableFuture::isDone);
       return latest.get();
     };
+  }
+
+  /**
+   * Comes before an operator is told of a refusal. A node that was frozen or cut off has missed the
+   * last attempts, and would blame the copy for that.
+   */
+  public static void requireLatest(Admissions watched, ZooKeeperSession zooKeeper)
+      throws IOException, InterruptedException {
+    long last;
+    try {
+      last = read(zooKeeper).last();
+    } catch (InterruptedException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new IOException("ZooKeeper has yet to say whether the copy may be fed", e);
+    }
+    if (last > watched.last()) {
+      throw new IOException("this node had missed a change of capture");
+    }
   }
 
   /** The capture leader's threads take turns. */

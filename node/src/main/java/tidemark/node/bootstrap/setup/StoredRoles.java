@@ -13,12 +13,12 @@ import tidemark.node.io.definitions.RoleSet;
  */
 public final class StoredRoles {
   private final ZooKeeperSession zooKeeper;
-  private final long queues;
+  private final Setup setup;
   private final AtomicReference<RoleSet> latest = new AtomicReference<>(RoleSet.NONE);
   private volatile boolean isFed;
 
   public StoredRoles(ZooKeeperSession zooKeeper, Setup setup) throws Exception {
-    queues = setup.queues();
+    this.setup = setup;
     this.zooKeeper = zooKeeper;
     read();
   }
@@ -51,13 +51,17 @@ public final class StoredRoles {
     zooKeeper.read(Znodes.ROLES, RoleSet.class).ifPresent(this::keepIfLater);
   }
 
+  /** The queues of a replan go on where the last ended, so the roles on record still hold. */
   private void keepIfLater(RoleSet roles) {
-    latest.updateAndGet(
-        known -> roles.queues() == queues && roles.version() > known.version() ? roles : known);
+    if (roles.queues() == setup.queues() || setup.succeeds(roles.queues())) {
+      RoleSet own = new RoleSet(setup.queues(), roles.version(), roles.json());
+      latest.updateAndGet(known -> own.version() > known.version() ? own : known);
+    }
   }
 
   /** For the leading capture. */
   public RoleRecorder recorder(Leadership leadership) {
-    return new RoleRecorder(queues, latest(), roles -> leadership.write(Znodes.ROLES, roles));
+    return new RoleRecorder(
+        setup.queues(), latest(), roles -> leadership.write(Znodes.ROLES, roles));
   }
 }

@@ -42,7 +42,10 @@ final class StateUpgrade {
     return setup.filter(found -> formatOf(found) < VersionedFormat.STATE.written()).isPresent();
   }
 
-  /** Without a set-up the format is unknown, and all steps run. */
+  /**
+   * Runs the steps above the stored format. Without a set-up the format is unknown, and all steps
+   * run.
+   */
   void run() throws Exception {
     int stored = setup.map(StateUpgrade::formatOf).orElse(0);
     for (StateStep step : STEPS) {

@@ -62,6 +62,9 @@ final class CutoffCommand {
     @Parameters(paramLabel = "NAME", description = "Up to 63 printable ASCII characters.")
     private String name;
 
+    // Saves the wait for the sites' lag; there is no gain to measure. It is off so that exit code 0
+    // means that readers see the change. Use it while a site is paused or away. See
+    // journal/cutoffs.md.
     @Option(names = "--no-wait", description = "Return once the source has committed it.")
     private boolean noWait;
 

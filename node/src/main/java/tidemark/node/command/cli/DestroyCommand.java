@@ -32,6 +32,7 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.RetiredCheck;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCleanup;
 import tidemark.node.io.source.objects.SourceObjects;
@@ -86,6 +87,12 @@ final class DestroyCommand implements Callable<Integer> {
         source.isPresent() ? Optional.empty() : Optional.of(SameReplicatorCheck.ofReplica(config));
     if (!config.members().isEmpty() && StatusClient.ask(config).isPresent()) {
       throw new ProblemException("Tidemark is running", "", "Stop it first.");
+    }
+    if (source.isEmpty() && config.sites().stream().allMatch(RetiredCheck::isRetired)) {
+      throw new ConfigException(
+          "%s belongs to a site that has been retired".formatted(config.replica()),
+          "The slot on the source is needed by the sites that took its place.",
+          "Just drop that database. To end the whole replication, give the present file, or --source.");
     }
     if (source.isEmpty()) {
       refuseRestoredBackup(config);

@@ -23,6 +23,7 @@ import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.SourcePositionCheck;
+import tidemark.node.command.topology.FirstSite;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.source.Source;
@@ -40,6 +41,10 @@ final class FullResyncRun {
   private static final int LOOKS_AT_CLOSED_TABLE = 3;
   private static final long POLL_MILLIS = 250;
 
+  private final Config found;
+  private final Optional<FirstSite> newFirstSite;
+
+  /** As it is once the request has been made. */
   private final Config config;
 
   /** A {@code run} that is restarted meanwhile has a new port. */
@@ -53,12 +58,14 @@ final class FullResyncRun {
 
   private volatile List<String> pendingSites = List.of();
 
-  FullResyncRun(Config config, Supplier<Optional<Config>> replicator) {
-    this.config = config;
+  FullResyncRun(Config found, Supplier<Optional<Config>> replicator) {
+    this.found = found;
+    newFirstSite = FirstSite.toReplace(found);
+    config = newFirstSite.map(first -> first.applyTo(found)).orElse(found);
     this.replicator = () -> runsHere.or(replicator);
   }
 
-  void request(ConfirmationPrompt confirmation) throws IOException, InterruptedException {
+  void request(ConfirmationPrompt confirmation) throws Exception {
     if (!(config.source() instanceof DatabaseUri)) {
       throw new ConfigException("only a PostgreSQL source can be resynced", "", "");
     }
@@ -88,9 +95,17 @@ final class FullResyncRun {
         throw new ProblemException(
             "the replica is paused", "", "Start Tidemark, and run \"tidemark resume\" first.");
       }
+      if (newFirstSite.isPresent()) {
+        System.err.printf(
+            "Site %s has been promoted, and is not touched. Site %s becomes the first.%n",
+            found.sites().get(0).name(), config.sites().get(0).name());
+      }
       confirmation.ask(
           "Replace all the replica's rows with the source's? Readers are refused until that is done, and the replica needs room for both.",
           "nothing was changed");
+      if (newFirstSite.isPresent()) {
+        newFirstSite.get().record(found, status.isPresent());
+      }
       FullResyncRequest.makeByOperator(first, queued, sourceRun, sourceLimit);
     } catch (SQLException e) {
       throw new ProblemException(List.of(replica.cannotUse(e)));
@@ -226,7 +241,7 @@ final class FullResyncRun {
   }
 
   private Optional<Status> status() throws InterruptedException {
-    Optional<Config> now = replicator.get().filter(found -> !found.members().isEmpty());
+    Optional<Config> now = replicator.get().filter(again -> !again.members().isEmpty());
     return now.isPresent() ? StatusClient.ask(now.get()) : Optional.empty();
   }
 
@@ -258,7 +273,7 @@ final class FullResyncRun {
     try (Scope scope = new Scope()) {
       Installation each = Installation.open(scope, copy.uri(), "resync");
       return each.stored().isPresent()
-          && Setup.on(each).filter(found -> found.queues() == setup.queues()).isEmpty();
+          && Setup.on(each).filter(own -> own.queues() == setup.queues()).isEmpty();
     } catch (SQLException e) {
       return false;
     }

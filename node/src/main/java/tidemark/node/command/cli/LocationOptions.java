@@ -7,6 +7,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.role.DataDir;
 import tidemark.node.role.KnownDirection;
+import tidemark.node.role.KnownTopology;
 
 /** The options that say where a replicator keeps its settings and its queues. */
 final class LocationOptions {
@@ -31,9 +32,10 @@ final class LocationOptions {
     return file;
   }
 
-  /** The configuration with its databases where the last switchover has put them. */
+  /** The configuration as the last reload and the last switchover have left it. */
   Config directed(Config asWritten) {
-    return KnownDirection.forCommand(asWritten, this::dataDir);
+    return KnownDirection.forCommand(
+        KnownTopology.forCommand(asWritten, this::dataDir), this::dataDir);
   }
 
   /**

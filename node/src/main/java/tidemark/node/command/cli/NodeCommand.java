@@ -12,6 +12,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.ReloadedSelection;
 import tidemark.node.role.DataDir;
 import tidemark.node.role.KnownDirection;
+import tidemark.node.role.KnownTopology;
 import tidemark.node.role.Node;
 import tidemark.node.role.SameReplicatorCheck;
 
@@ -50,11 +51,13 @@ final class NodeCommand implements Callable<Integer> {
     listen.secureMember(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
       KnownDirection direction = new KnownDirection(self.dataDir(), config);
-      SameReplicatorCheck.ofNode(direction.applyTo(config), self);
+      KnownTopology topology = new KnownTopology(self.dataDir(), this::read);
+      SameReplicatorCheck.ofNode(direction.applyTo(topology.applyTo(config)), self);
       Node.run(
           config,
           self,
           direction,
+          topology,
           listen.address(),
           new ReloadedSelection(config, this::read, unused -> {}));
     }

@@ -1,7 +1,9 @@
 package tidemark.node.command.cli;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,6 +17,8 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.role.DataDir;
+import tidemark.node.role.KnownDirection;
+import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.StatusClient;
 
 /** The options by which a command finds a replicator. */
@@ -52,8 +56,18 @@ final class ReplicatorOptions {
 
   /** Also loads a certificate, if the replicator's nodes require one. */
   Config config() {
+    return config(false);
+  }
+
+  /** The same, also if the file has other addresses for all of a {@code run}'s databases. */
+  Config configBeforeAMove() {
+    return config(true);
+  }
+
+  private Config config(boolean mayHaveMoved) {
     Optional<Config> file = location.file().map(path -> readFile());
-    Config config = file.filter(read -> !read.members().isEmpty()).orElseGet(() -> lastRun(file));
+    Config config =
+        file.filter(read -> !read.members().isEmpty()).orElseGet(() -> lastRun(file, mayHaveMoved));
     config
         .tls()
         .map(CertificateFolder::new)
@@ -66,8 +80,8 @@ final class ReplicatorOptions {
     if (location.file().isEmpty()) {
       return;
     }
-    List<DatabaseUri> named = servers(readFile());
-    for (DatabaseUri server : servers(run)) {
+    List<DatabaseUri> named = readFile().servers();
+    for (DatabaseUri server : run.servers()) {
       if (named.stream().noneMatch(server::isSameDatabase)) {
         throw new ConfigException(
             "the last \"tidemark run\" has %s, which the file no longer names".formatted(server),
@@ -92,30 +106,60 @@ final class ReplicatorOptions {
     }
   }
 
+  /** The file may have a later {@code [plan]} than {@code run} has started with. */
+  Map<String, List<Integer>> planInFile(Config run) {
+    return (location.file().isPresent() ? readFile() : run).plan();
+  }
+
+  /** The file with its own sites and nodes, whatever a reload has made of them. */
+  Optional<Config> asWritten() {
+    return location
+        .file()
+        .map(
+            path ->
+                KnownDirection.forCommand(
+                    ConfigFile.read(location.file(), ConfigFile.Flags.NONE), location::dataDir));
+  }
+
   private Config readFile() {
     return location.directed(ConfigFile.read(location.file(), ConfigFile.Flags.NONE));
   }
 
-  private static List<DatabaseUri> servers(Config config) {
-    return config.sites().stream().flatMap(site -> site.servers().stream()).toList();
-  }
-
   /** Two files in one folder have the same default directory, which only one of them has used. */
-  private Config lastRun(Optional<Config> file) {
+  private Config lastRun(Optional<Config> file, boolean mayHaveMoved) {
     Config run = DataDir.readLastRun(location.dataDir());
-    if (file.isPresent() && !(sameSource(file.get(), run) && sameSites(file.get(), run))) {
+    if (file.isPresent()
+        && !(sameSource(file.get(), run) && sameSites(file.get(), run))
+        && !(mayHaveMoved && hasAMovedSite(file.get(), run))) {
       throw new ConfigException(
           "the file %s and the data directory %s name different databases"
               .formatted(location.file().orElseThrow(), location.dataDir()),
           "The file has %s. The directory was last used for %s."
               .formatted(describe(file.get()), describe(run)),
-          "Give the --data-dir that goes with this file. If the databases have moved, start \"tidemark run\" with the file first.");
+          "Give the --data-dir that goes with this file. If the databases have moved, %s."
+              .formatted(
+                  run.topology().version() > 0 && sameSource(file.get(), run)
+                      ? "start their servers, and run \"tidemark reload\" first"
+                      : "start \"tidemark run\" with the file first"));
     }
     return file.map(
             read ->
                 run.withPasswordsFrom(read, DataDir.readOverridden(location.dataDir()))
                     .withAccepted(read.accepted().and(run.accepted().entries())))
         .orElse(run);
+  }
+
+  /** A database that also answers at its old address has been copied, and has not moved. */
+  private boolean hasAMovedSite(Config file, Config run) {
+    Optional<String> ours = DataDir.owner(location.dataDir()).map(DataDir.Owner::id);
+    Predicate<Site> isOurs =
+        site ->
+            site.copies().stream()
+                .anyMatch(copy -> SameReplicatorCheck.replicatorOf(copy.uri()).equals(ours));
+    return ours.isPresent()
+        && file.sites().stream()
+            .filter(site -> run.hasSite(site.name()))
+            .anyMatch(site -> isOurs.test(site) && !isOurs.test(run.site(site.name())));
   }
 
   private static boolean sameSource(Config file, Config run) {

@@ -2,6 +2,8 @@ package tidemark.node.command.cli;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,7 @@ import tidemark.node.bootstrap.setup.Preflight;
 import tidemark.node.bootstrap.setup.ReplicaAdvisoryLock;
 import tidemark.node.role.DataDir;
 import tidemark.node.role.KnownDirection;
+import tidemark.node.role.KnownTopology;
 import tidemark.node.role.Node;
 import tidemark.node.role.SameReplicatorCheck;
 
@@ -37,6 +40,9 @@ final class RunCommand implements Callable<Integer> {
   @Mixin private LocationOptions location;
   @Mixin private ListenOptions listen;
 
+  /** By location; it has at most one. */
+  private final Map<String, Scope> replicaLock = new HashMap<>();
+
   @Override
   public Integer call() throws Exception {
     WarmUp.tls();
@@ -54,15 +60,29 @@ final class RunCommand implements Callable<Integer> {
     listen.secure(given, DataDir.member(dataDir, 0));
     boolean resuming = DataDir.wasUsed(dataDir);
     KnownDirection direction = new KnownDirection(dataDir, given);
+    KnownTopology topology = new KnownTopology(dataDir, () -> databases.read(location));
     if (!resuming) {
+      topology.leaveOutFormerSites(given);
       // Nothing is written meanwhile, so an address that was mistyped can simply be corrected.
-      awaitUnlessStopped(() -> direction.passing(given, Preflight::awaitPassing));
+      awaitUnlessStopped(() -> direction.passing(topology.applyTo(given), Preflight::awaitPassing));
     }
+
     try (Scope scope = new Scope()) {
-      ReplicaAdvisoryLock.take(scope, direction.applyTo(given).replica(), resuming);
-      run(scope, given, direction, resuming, address);
+      lockReplica(scope, direction.applyTo(topology.applyTo(given)), resuming);
+      run(scope, given, direction, topology, resuming, address);
     }
     return 0;
+  }
+
+  /** Gives up any earlier lock, whose database may have been retired. */
+  private synchronized void lockReplica(Scope scope, Config config, boolean resuming) {
+    String location = config.replica().location();
+    if (!replicaLock.containsKey(location)) {
+      replicaLock.values().forEach(scope::release);
+      replicaLock.clear();
+      replicaLock.put(location, scope.own(new Scope()));
+      ReplicaAdvisoryLock.take(replicaLock.get(location), config.replica(), resuming);
+    }
   }
 
   private static void awaitUnlessStopped(Task wait) throws Exception {
@@ -79,13 +99,14 @@ final class RunCommand implements Callable<Integer> {
       Scope scope,
       Config given,
       KnownDirection direction,
+      KnownTopology topology,
       boolean resuming,
       Optional<InetSocketAddress> address)
       throws Exception {
     Path dataDir = location.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
-        direction.passing(given, now -> checkResuming(dataDir, now));
+        direction.passing(topology.applyTo(given), now -> checkResuming(dataDir, now));
       }
       awaitUnlessStopped(folder::awaitRoom);
       folder.saveOverridden(databases.overridden(location));
@@ -96,8 +117,14 @@ final class RunCommand implements Callable<Integer> {
           new ReloadedSelection(
               given,
               () -> databases.read(location),
-              now -> folder.saveRun(config.withSelection(now)));
-      Node.run(config, self, direction, address, selection);
+              now -> folder.saveRun(topology.applyTo(config).withSelection(now)));
+      topology.onChange(
+          () -> {
+            Config now = direction.applyTo(topology.applyTo(config));
+            folder.saveRun(now.withSelection(selection.get()));
+            lockReplica(scope, now, true);
+          });
+      Node.run(config, self, direction, topology, address, selection);
     }
   }
 

@@ -35,6 +35,7 @@ public final class Tidemark {
           PlanCommand.class,
           RunCommand.class,
           NodeCommand.class,
+          NodesCommand.class,
           StatusCommand.class,
           WaitCommand.class,
           PauseCommand.class,
@@ -43,6 +44,9 @@ public final class Tidemark {
           ExportCommand.class,
           VerifyCommand.class,
           ResyncCommand.class,
+          ReplanCommand.class,
+          ReloadCommand.class,
+          RetireCommand.class,
           PromoteCommand.class,
           SwitchoverCommand.class,
           DestroyCommand.class,
@@ -74,13 +78,17 @@ public final class Tidemark {
     // Numbers are formatted into SQL and paths too, and some locales have digits of their own.
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     String first = arguments.length > 0 ? arguments[0] : "";
-    if (Set.of("run", "node").contains(first)) {
-      WarmUp.node();
+    boolean isNode = Set.of("run", "node").contains(first);
+    if (isNode) {
+      WarmUp.node(first.equals("run"));
     }
     CommandLine line = new CommandLine(new Tidemark());
     subcommandsFor(first, more).forEach(line::addSubcommand);
     // Not in the annotation, from which the subcommands would inherit it.
     line.getCommandSpec().usageMessage().footer(EXAMPLES);
+    if (isNode) {
+      WarmUp.awaitLogging();
+    }
     return line.setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Lsn.class, OptionConverters::lsn)
         .registerConverter(Duration.class, OptionConverters::duration)

@@ -63,6 +63,8 @@ final class VerifyCommand implements Callable<Integer> {
       defaultValue = "30")
   private int timeout;
 
+  // Saves reading every index (not measured). It is off since a damaged index gives wrong answers
+  // too. Use it if an index of your own cannot be checked. See journal/verify.md.
   @Option(names = "--rows", description = "Compare only the rows, and no index or spare head.")
   private boolean rowsOnly;
 

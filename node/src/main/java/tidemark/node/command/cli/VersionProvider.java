@@ -6,7 +6,7 @@ import tidemark.core.log.VersionedFormat;
 
 /** What {@code --version} prints: the release, and the format versions that it reads and writes. */
 final class VersionProvider implements IVersionProvider {
-  private static final String NUMBER = "0.1.0";
+  private static final String NUMBER = "0.2.0";
 
   @Override
   public String[] getVersion() {

@@ -1,9 +1,15 @@
 package tidemark.node.command.cli;
 
+import com.google.common.util.concurrent.Futures;
 import io.netty.handler.ssl.util.BouncyCastleUtil;
+import java.security.GeneralSecurityException;
+import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.slf4j.LoggerFactory;
 import org.tomlj.Toml;
 import tidemark.core.capture.Admissions;
 import tidemark.core.ddl.SchemaChange;
@@ -11,16 +17,24 @@ import tidemark.node.Json;
 import tidemark.node.SourceMessageCodec;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.node.io.replica.ddl.Rehearsal;
 
 /** Has libraries do their slow first-time work in the background, before anything waits for it. */
 final class WarmUp {
   /** By then the start itself no longer needs the processors. */
   private static final long DELAY_SECONDS = 4;
 
+  private static final int REHEARSALS_UNTIL_COMPILED = 25;
+
+  private static final FutureTask<?> LOGGING = new FutureTask<>(LoggerFactory::getILoggerFactory);
+
   private WarmUp() {}
 
   /** A node begins with all of these, so this is called before the command line is parsed. */
-  static void node() {
+  static void node(boolean hasAllRoles) {
+    ClassPreloader.start(hasAllRoles);
+    inBackground(LOGGING);
+    inBackground(WarmUp::trustStore);
     inBackground(() -> Toml.parse("a = 'b'\n[c]\nd = [\"e\", 1]"));
     inBackground(
         () ->
@@ -32,18 +46,42 @@ final class WarmUp {
                 .forEach(Json::prepare));
   }
 
+  /** A line that is logged while another thread sets the log up would come with a complaint. */
+  static void awaitLogging() {
+    Futures.getUnchecked(LOGGING);
+  }
+
+  /** ZooKeeper's client reads Java's certificates, even if it uses no TLS. */
+  private static void trustStore() {
+    try {
+      SSLContext.getInstance("TLS").init(null, null, null);
+    } catch (GeneralSecurityException e) {
+      // Whoever needs TLS will meet that too.
+    }
+  }
+
   /** Netty loads Bouncy Castle for its first TLS context, and that tests itself for a second. */
   static void tls() {
     inBackground(BouncyCastleUtil::isBcProvAvailable);
   }
 
-  /** All channels would otherwise wait for this at the first schema change. */
+  /** All commits would otherwise wait for this at the first schema changes. */
   static void schemaChanges() {
-    CompletableFuture.delayedExecutor(DELAY_SECONDS, TimeUnit.SECONDS)
-        .execute(SourceMessageCodec::prepare);
+    CompletableFuture.delayedExecutor(DELAY_SECONDS, TimeUnit.SECONDS).execute(() -> rehearse(1));
+    CompletableFuture.delayedExecutor(5 * DELAY_SECONDS, TimeUnit.SECONDS)
+        .execute(() -> rehearse(REHEARSALS_UNTIL_COMPILED));
   }
 
-  private static void inBackground(Runnable work) {
+  private static void rehearse(int times) {
+    SourceMessageCodec.prepare();
+    try {
+      new Rehearsal(statement -> {}).run(times);
+    } catch (SQLException | RuntimeException e) {
+      LoggerFactory.getLogger(WarmUp.class).debug("the rehearsal of schema changes failed", e);
+    }
+  }
+
+  static void inBackground(Runnable work) {
     Thread thread = new Thread(work, "warming up");
     thread.setDaemon(true);
     thread.start();

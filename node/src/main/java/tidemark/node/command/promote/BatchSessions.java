@@ -10,6 +10,7 @@ import tidemark.core.promotion.StepSchedule;
 import tidemark.core.promotion.StepSchedule.Batch;
 import tidemark.core.promotion.StepSchedule.Outcome;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.SpareConnections;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ddl.LockBudget;
 
@@ -24,12 +25,9 @@ final class BatchSessions {
   /** Converting a table locks its view, its storage, and their types, indexes and constraints. */
   private static final int LOCKS_PER_OBJECT = 25;
 
-  /** The server's own limit on parallel work, and at most half of the connections that are free. */
-  private static final String SESSIONS =
-      """
-      SELECT least(current_setting('max_parallel_workers')::int,
-        (current_setting('max_connections')::int - (SELECT sum(numbackends) FROM pg_stat_database)) / 2)
-      """;
+  /** After a lost source, a table may refuse writes until its unique indexes have been built. */
+  private static final String FOR_INDEX_BUILDS =
+      "SET maintenance_work_mem = '256MB'; SET max_parallel_maintenance_workers = 7";
 
   /** A deadlock, two updates of one row of a catalog, or a lack of locks or connections. */
   private static final String COLLISIONS = "40P01|XX000|53[23]00";
@@ -43,28 +41,37 @@ final class BatchSessions {
   private final String token;
   private final String settings;
   private final int count;
+  private final int countBesideWriters;
   private final int batchSize;
   private final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>();
   private int threads;
   private int running;
   private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
 
-  BatchSessions(Scope scope, SiteServer server, String settings) throws SQLException {
+  BatchSessions(Scope scope, SiteServer server, String settings, int applyConnections)
+      throws SQLException {
     this.settings = settings;
     this.scope = scope;
     this.server = server;
     token = server.token();
-    count = countOn(server.session());
+    count = countOn(server.session(), applyConnections);
+    countBesideWriters = countOn(server.session(), 0);
     long objects = LockBudget.locksOfBatches(server.session()) / LOCKS_PER_OBJECT;
     batchSize = (int) Math.max(1, Math.min(LARGEST_BATCH, objects / count));
   }
 
-  static int countOn(Session session) throws SQLException {
-    return (int) Math.max(1, Math.min(MOST_SESSIONS, session.number(SESSIONS)));
+  /**
+   * As many as the server allows for parallel work, or as apply had there: the fence has freed
+   * those.
+   */
+  static int countOn(Session session, int applyConnections) throws SQLException {
+    long workers = session.number("SELECT current_setting('max_parallel_workers')");
+    return SpareConnections.upTo(
+        Math.min(MOST_SESSIONS, Math.max(workers, applyConnections)), session);
   }
 
-  int count() {
-    return count;
+  int count(boolean besideWriters) {
+    return besideWriters ? countBesideWriters : count;
   }
 
   int batchSize() {
@@ -108,7 +115,7 @@ final class BatchSessions {
 
   private Session open() throws SQLException {
     Session session = server.openFurther(scope, token);
-    session.execute(settings + "; SET maintenance_work_mem = '128MB'");
+    session.execute(settings + "; " + FOR_INDEX_BUILDS);
     return session;
   }
 

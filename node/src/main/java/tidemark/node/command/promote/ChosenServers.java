@@ -100,12 +100,7 @@ record ChosenServers(
         undone.merge(table.table(), table, RewindToLsn.Undone::plus);
       }
       notes.addAll(List.of(server.stored("notes", String[].class).orElseThrow()));
-      leftOut.addAll(
-          server
-              .session()
-              .list(
-                  "SELECT subject, failure FROM tidemark.promotion_step WHERE NOT done ORDER BY number",
-                  row -> new PromotionReport.LeftOut(row.getString(1), row.getString(2))));
+      leftOut.addAll(new StoredSteps(server.session()).leftOut());
     }
     leftOut.addAll(Gathering.failures(primary));
     for (SiteServer server : retired) {

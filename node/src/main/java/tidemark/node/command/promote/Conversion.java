@@ -24,17 +24,23 @@ final class Conversion {
           ConversionPhase.CONVERT,
           ConversionPhase.VALIDATION,
           ConversionPhase.FOREIGN_KEYS,
-          ConversionPhase.REFRESH,
-          ConversionPhase.TIDY);
+          ConversionPhase.REFRESH);
 
   private final Scope scope;
   private final ChosenServers chosen;
   private final ProgressListener listener;
   private final long fenceNanos;
+  private final int applyConnections;
   private final List<StepRunner> runners = new ArrayList<>();
   private long openNanos;
 
-  Conversion(Scope scope, ChosenServers chosen, ProgressListener listener, long fenceNanos) {
+  Conversion(
+      Scope scope,
+      ChosenServers chosen,
+      ProgressListener listener,
+      long fenceNanos,
+      int applyConnections) {
+    this.applyConnections = applyConnections;
     this.scope = scope;
     this.chosen = chosen;
     this.listener = listener;
@@ -46,7 +52,7 @@ final class Conversion {
     DatabaseSettings settings = settingsOfSource(inputs);
     Accepted accepted = request.config().map(Config::accepted).orElse(Accepted.NOTHING);
     for (SiteServer server : chosen.all()) {
-      runners.add(new StepRunner(scope, server, settings));
+      runners.add(new StepRunner(scope, server, settings, applyConnections));
       // After a disaster, a table is better open with a constraint listed as missing.
       ConversionSteps.doWithout(
           server.session(),
@@ -83,7 +89,11 @@ final class Conversion {
             .formatted(chosen.primary().uri(), chosen.decision().finalLsn()));
     run(ConversionPhase.UNIQUE_INDEXES);
     hooks.afterOpen();
-    run(AFTER_OPENING);
+    List<ConversionPhase> finishing = new ArrayList<>(AFTER_OPENING);
+    if (!hooks.tidiesLater()) {
+      finishing.add(ConversionPhase.TIDY);
+    }
+    run(finishing);
     boolean putOff = false;
     for (StepRunner runner : runners) {
       putOff |= runner.becomePatient();
@@ -91,7 +101,7 @@ final class Conversion {
     if (putOff) {
       listener.say("running the steps that were put off; their tables refuse writes until then");
       run(List.of(ConversionPhase.CONVERT, ConversionPhase.OPEN, ConversionPhase.UNIQUE_INDEXES));
-      run(AFTER_OPENING);
+      run(finishing);
     }
   }
 

@@ -21,8 +21,9 @@ final class ConversionTime {
 
   private ConversionTime() {}
 
-  static double estimate(ReachableServers.Best best, ConversionSteps steps) throws SQLException {
-    int sessions = BatchSessions.countOn(best.primary().session());
+  static double estimate(ReachableServers.Best best, ConversionSteps steps, int applyConnections)
+      throws SQLException {
+    int sessions = BatchSessions.countOn(best.primary().session(), applyConnections);
     double seconds =
         FIXED_SECONDS
             + steps.countBeforeWrites()

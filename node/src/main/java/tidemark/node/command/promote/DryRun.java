@@ -46,7 +46,7 @@ public final class DryRun {
       problems.forEach(problem -> lines.add("\nERROR: " + problem));
       lines.add(
           "\nNothing was changed. "
-              + (problems.isEmpty() ? "No obstacle was found." : "A promotion would fail."));
+              + (problems.isEmpty() ? "No obstacle was found." : "The command would fail."));
       return String.join("\n", lines);
     }
   }
@@ -140,7 +140,7 @@ public final class DryRun {
           .ifPresent(problems::add);
     }
     notes.addAll(steps.notes());
-    seconds = ConversionTime.estimate(best, steps);
+    seconds = ConversionTime.estimate(best, steps, request.applyConnections());
   }
 
   /** Goes on after a refusal, so that one run lists all. */

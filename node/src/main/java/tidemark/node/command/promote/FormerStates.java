@@ -35,7 +35,7 @@ final class FormerStates {
   /** The copies of a waiting site whose shard has no state without a closed table but theirs. */
   private final Set<SiteServer> onlyWhole = new HashSet<>();
 
-  /** As the servers are now. No promotion may have been decided. */
+  /** Reads the former states that the copies have now. No promotion may have been decided. */
   FormerStates(ReachableServers reachable) throws SQLException {
     this.reachable = reachable;
     for (SiteServer server : reachable.servers()) {

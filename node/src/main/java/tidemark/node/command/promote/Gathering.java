@@ -86,7 +86,7 @@ final class Gathering {
         }
       }
       for (SiteServer server : chosen.copies()) {
-        scope.spawn("overseer", () -> endBlockers(server, scope));
+        scope.spawn("ending blockers", () -> endBlockers(server, scope));
       }
       scope.runAll("gather", tasks.size(), tasks);
     }
@@ -123,7 +123,9 @@ final class Gathering {
     return session.withNetworkTimeout(Duration.ZERO);
   }
 
-  /** As for the conversion's steps, no other session may keep the tables from opening. */
+  /**
+   * Terminates the sessions that block the gathering, since none may keep the tables from opening.
+   */
   private void endBlockers(SiteServer server, Scope scope)
       throws SQLException, InterruptedException {
     Session session = Database.replica(server.uri()).open(scope, "promote");
@@ -132,7 +134,7 @@ final class Gathering {
           session.texts(
               "SELECT blocker::text FROM CAST(? AS int4[]) ours, unnest(ours) pid, unnest(pg_blocking_pids(pid)) blocker WHERE blocker <> ALL (ours)",
               (Object) pids.get(server).toArray(new Integer[0]));
-      SiteServer.end(session, blockers.stream().filter(earlier::contains).toList());
+      OtherSessions.end(session, blockers.stream().filter(earlier::contains).toList());
       earlier = blockers;
     }
   }

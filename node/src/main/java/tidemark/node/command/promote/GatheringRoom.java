@@ -20,7 +20,10 @@ import tidemark.node.base.postgres.Sql;
 record GatheringRoom(SiteServer server, long needed, Optional<Long> free) {
   private static final Pattern AVAILABLE = Pattern.compile(" (\\d+) +\\d+% ");
 
-  /** It takes no lock, but counts old row versions and users' own tables too. */
+  /**
+   * An upper bound on the size of a shard's rows. It takes no lock, but counts old row versions and
+   * users' own tables too.
+   */
   private static final String AT_MOST = "SELECT pg_database_size(current_database())";
 
   /**
@@ -98,7 +101,11 @@ record GatheringRoom(SiteServer server, long needed, Optional<Long> free) {
     return rows + Math.min(rows, wal);
   }
 
-  /** No function of PostgreSQL's says how full a disk is. The path is one that it has chosen. */
+  /**
+   * The free bytes on the server's disk, if this role may run a program there. No function of
+   * PostgreSQL's says how full a disk is. The path in the command is one that the server has
+   * chosen.
+   */
   private static Optional<Long> free(Session session) throws SQLException {
     if (!session.queryBoolean("SELECT pg_has_role('pg_execute_server_program', 'USAGE')")) {
       return Optional.empty();

@@ -18,8 +18,8 @@ import tidemark.node.io.promotion.PromotionReadiness;
 import tidemark.node.io.sequence.SequenceReader;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
-import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.io.source.objects.SourceStop;
+import tidemark.node.io.source.objects.WalReaders;
 
 /**
  * The source of a planned promotion, which has to stop taking writes. It takes them again when this
@@ -161,7 +161,7 @@ final class OldSource implements AutoCloseable {
 
   /** Fails unless capture reads this very server. A clone has the same identifier and slot. */
   void checkIsRead(Source.Slot slot) throws SQLException, InterruptedException {
-    for (long since = System.nanoTime(); !SourceObjects.isBeingRead(session, slot.name()); ) {
+    for (long since = System.nanoTime(); !WalReaders.isBeingRead(session, slot.name()); ) {
       if (System.nanoTime() - since > READER_TIMEOUT.toNanos()) {
         throw new ProblemException(
             "Tidemark is not reading the source at " + uri,
@@ -196,7 +196,9 @@ final class OldSource implements AutoCloseable {
     checkCanStop();
   }
 
-  /** Or else all other clients would be disconnected in vain. */
+  /**
+   * Fails if this role may not terminate some client, before all others are disconnected in vain.
+   */
   private void checkCanEndAll() throws SQLException {
     List<String> superusers =
         session.texts(
@@ -238,14 +240,14 @@ final class OldSource implements AutoCloseable {
     for (List<String> pids = session.texts(CLIENTS);
         !pids.isEmpty();
         pids = session.texts(CLIENTS)) {
-      SiteServer.end(session, pids);
+      OtherSessions.end(session, pids);
       if (System.nanoTime() - since > DDL_TIMEOUT.toNanos()) {
         throw new ProblemException(
             "sessions on the source do not end",
             "Those are the processes " + pids + ".",
             "Try again when they have gone.");
       }
-      session.execute("SELECT pg_sleep(0.02)");
+      session.execute("SELECT pg_sleep(0.005)");
     }
   }
 
@@ -367,7 +369,10 @@ final class OldSource implements AutoCloseable {
         "Find that session in pg_locks, end it, and try again.");
   }
 
-  /** They are printed again only if they have changed since the last call. */
+  /**
+   * One try at reading the definitions. They are printed again only if they have changed since the
+   * last call.
+   */
   Optional<DefinitionReading> tryReadingDefinitions() throws SQLException {
     return reader.tryRead();
   }

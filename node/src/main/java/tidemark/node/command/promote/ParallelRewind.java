@@ -24,7 +24,7 @@ import tidemark.node.io.replica.tag.TaggedRows;
  * with its own range of pages. No reader sees a difference, so the ranges need not commit together,
  * and all can be repeated.
  */
-record ParallelRewind(SiteServer copy, Lsn lsn) {
+record ParallelRewind(SiteServer copy, Lsn lsn, int applyConnections) {
   private static final long PAGES_PER_RANGE = 128;
 
   /** Returns the tables that are done, by their ids. */
@@ -69,7 +69,10 @@ record ParallelRewind(SiteServer copy, Lsn lsn) {
     AtomicLong next = new AtomicLong();
     AtomicLong rows = new AtomicLong();
     int sessions =
-        (int) Math.min(BatchSessions.countOn(copy.session()), 1 + pages / PAGES_PER_RANGE);
+        (int)
+            Math.min(
+                BatchSessions.countOn(copy.session(), applyConnections),
+                1 + pages / PAGES_PER_RANGE);
     try (Scope scope = new Scope()) {
       Task task =
           () -> {

@@ -127,7 +127,7 @@ record PreFenceChecks(ReachableServers.Best best) {
   }
 
   private DefinitionChoice exact(String definitions) throws SQLException {
-    return DefinitionChoice.exact(catalog(), best.primary().parser().parse(definitions));
+    return best.primary().exact(catalog(), definitions);
   }
 
   DefinitionChoice stored() throws SQLException {

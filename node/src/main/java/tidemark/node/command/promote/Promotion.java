@@ -9,11 +9,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import tidemark.core.ProblemException;
 import tidemark.core.promotion.PromotionMachine;
 import tidemark.core.promotion.PromotionMachine.Action;
+import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.Preparation.Drained;
 import tidemark.node.command.promote.contents.ContentsCopy;
+import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.io.replica.PromotedCheck;
 
 /** Promotes a site: it carries out the actions of a {@link PromotionMachine}. */
@@ -64,6 +67,21 @@ public final class Promotion {
     }
   }
 
+  /** Ends a promotion that {@link PromotionHooks#tidiesLater}. Returns all that it has left out. */
+  public static List<PromotionReport.LeftOut> tidy(DatabaseUri promoted, ProgressListener listener)
+      throws Exception {
+    try (Scope scope = new Scope()) {
+      SiteServer server = SiteServer.open(scope, promoted, listener).orElseThrow();
+      server.session().withNetworkTimeout(Duration.ZERO);
+      scope.runInterruptibly(
+          "promote",
+          () ->
+              new StepRunner(scope, server, DatabaseSettings.UNKNOWN, 0)
+                  .run(ConversionPhase.TIDY, false));
+      return new StoredSteps(server.session()).leftOut();
+    }
+  }
+
   private static PromotionReport attempt(
       Scope scope, PromotionRequest request, ProgressListener listener, PromotionHooks hooks)
       throws Exception {
@@ -96,13 +114,14 @@ public final class Promotion {
         servers.indexOf(chosen.primary()), chosen.donors().stream().map(servers::indexOf).toList());
 
     PromotionPlanner planner = new PromotionPlanner(chosen, inputs, request.choice());
-    Conversion conversion = new Conversion(scope, chosen, listener, started);
+    Conversion conversion =
+        new Conversion(scope, chosen, listener, started, request.applyConnections());
     for (Optional<Action> next = machine.next(); next.isPresent(); next = machine.next()) {
       SiteServer server = server(next.get());
       switch (next.get().kind()) {
         case RETIRE -> RetiredServers.retire(server, chosen.primary());
         case BRING_CONTENTS -> bringContents(inputs, server);
-        case REWIND -> planner.rewind(server);
+        case REWIND -> planner.rewind(server, request.applyConnections());
         case PLAN -> planner.plan(server);
         case GATHER -> new Gathering(chosen, listener).run();
         case CONVERT -> conversion.convert(request, inputs);

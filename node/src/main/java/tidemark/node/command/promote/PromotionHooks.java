@@ -40,4 +40,9 @@ public interface PromotionHooks {
   default boolean guardsSource() {
     return false;
   }
+
+  /** Whether the promotion leaves the removal of Tidemark's tables to {@link Promotion#tidy}. */
+  default boolean tidiesLater() {
+    return false;
+  }
 }

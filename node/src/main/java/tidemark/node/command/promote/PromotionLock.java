@@ -42,7 +42,7 @@ final class PromotionLock {
     name(replica, HOLDING);
   }
 
-  /** So that two sites are not promoted at once. */
+  /** Takes the lock on the source, so that two sites are not promoted at once. */
   static void acquireOnSource(Session source, DatabaseUri uri)
       throws SQLException, InterruptedException {
     acquire(source, uri, false);

@@ -117,7 +117,7 @@ final class PromotionPlanner {
     DefinitionParser parser = chosen.primary().parser();
     DefinitionChoice definitions =
         inputs.planned()
-            ? DefinitionChoice.exact(catalog, parser.parse(inputs.definitions()))
+            ? chosen.primary().exact(catalog, inputs.definitions())
             : DefinitionChoice.stored(first, parser, lsn, catalog, catalogNumber.since());
     return new Outline(
         definitions,
@@ -128,7 +128,7 @@ final class PromotionPlanner {
             .toList());
   }
 
-  void rewind(SiteServer copy) throws Exception {
+  void rewind(SiteServer copy, int applyConnections) throws Exception {
     Session session = copy.session();
     copy.begin("rolling back the changes above " + lsn, true);
     if (!new DemotedRole(session).takeViewsBack()) {
@@ -136,7 +136,7 @@ final class PromotionPlanner {
     }
     new CarriedObjects(session).withdraw();
     session.execute(String.join(";\n", session.texts(Sql.load(getClass(), "unhide-routines.sql"))));
-    Map<Integer, RewindToLsn.Undone> large = new ParallelRewind(copy, lsn).run();
+    Map<Integer, RewindToLsn.Undone> large = new ParallelRewind(copy, lsn, applyConnections).run();
     try {
       rewindAtOnce(copy, large);
     } catch (SQLException e) {
@@ -154,7 +154,7 @@ final class PromotionPlanner {
   private void takeBackSchemaInSteps(SiteServer copy) throws SQLException, InterruptedException {
     Session session = copy.session();
     session.execute("DELETE FROM tidemark.serving");
-    copy.awaitOrEndReaders();
+    copy.otherSessions().awaitOrEndReaders();
     for (boolean more = true; more; ) {
       session.execute("BEGIN");
       more =

@@ -67,6 +67,11 @@ public record PromotionRequest(
     return replicator.map(Replicator::config);
   }
 
+  /** How many connections apply has to each copy; 0 if that is not known. */
+  int applyConnections() {
+    return config().map(known -> known.apply().connections()).orElse(0);
+  }
+
   /** Empty unless it is a PostgreSQL database. */
   Optional<DatabaseUri> source() {
     return config()

@@ -226,7 +226,7 @@ final class ReplicationDrain {
       return nowNanos - movedNanos > STALL_TIMEOUT.toNanos();
     }
 
-    /** Without its numbers, which may only count the time. */
+    /** What the status waits for, without its numbers, which may only count the time. */
     private static String step(Status status) {
       return status.waitingFor() == null ? "" : status.waitingFor().reason().replaceAll("\\d", "");
     }

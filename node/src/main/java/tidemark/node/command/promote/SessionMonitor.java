@@ -82,7 +82,7 @@ final class SessionMonitor {
   private void look(int pid, Watched step) throws SQLException {
     List<String> blockers = session.texts("SELECT unnest(pg_blocking_pids(?))::text", pid);
     if (step.urgent) {
-      SiteServer.end(
+      OtherSessions.end(
           session,
           blockers.stream()
               .filter(each -> step.blockers.contains(each) && !ownPids.contains(each))

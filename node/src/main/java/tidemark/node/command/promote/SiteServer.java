@@ -2,7 +2,6 @@ package tidemark.node.command.promote;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tidemark.core.ProblemException;
+import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.promotion.PromotionPhase;
@@ -19,15 +18,18 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
+import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.io.definitions.DefinitionParser;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.RetiredCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.RestoredCopy;
 
@@ -44,9 +46,6 @@ final class SiteServer {
    * forever.
    */
   static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
-
-  private static final long READERS_GRACE_NANOS = Duration.ofMillis(300).toNanos();
-  private static final long READERS_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
   /**
    * What a copy holds: it can give the state at any LSN from {@code collected} to {@code reach}.
@@ -65,6 +64,8 @@ final class SiteServer {
       long work,
       boolean waits) {}
 
+  private record Exact(Catalog catalog, String definitions, DefinitionChoice choice) {}
+
   /** The LSN that a head has published, and the fencing token of its lease. */
   record Published(Lsn lsn, long epoch) {}
 
@@ -76,6 +77,7 @@ final class SiteServer {
   private final String place;
   private final DefinitionParser parser;
   private final String where;
+  private Optional<Exact> lastExact = Optional.empty();
 
   private SiteServer(
       Scope scope, DatabaseUri uri, Session session, String place, ProgressListener listener)
@@ -88,13 +90,17 @@ final class SiteServer {
     second = Database.replica(uri).open(scope, "promote");
     monitor = new SessionMonitor(second, listener);
     parser = new DefinitionParser(session);
-    scope.spawn("overseer", monitor::run);
+    scope.spawn("watching the sessions", monitor::run);
   }
 
   /** Empty if Tidemark has not set up the database. */
   static Optional<SiteServer> open(Scope scope, DatabaseUri uri, ProgressListener listener)
       throws SQLException, InterruptedException {
     Session session = connect(scope, uri);
+    Optional<Problem> retirement = RetiredCheck.problem(session, uri);
+    if (retirement.isPresent()) {
+      throw new ConfigException(retirement.stream().toList());
+    }
     for (String record : List.of("setup", "head")) {
       if (session.hasRelation("tidemark_data." + record)) {
         Installation.requireReadable(session, record);
@@ -140,7 +146,7 @@ final class SiteServer {
     return held.isEmpty() ? Optional.empty() : new RestoredCopy(session).warning(uri, held.get());
   }
 
-  /** As a gate would have, had one seen the copy since. */
+  /** Closes them as a gate would have, had one seen the copy since the restore. */
   void closeTablesThatARestoreLeftEmpty() throws SQLException {
     Optional<Predicate<Table>> held = heldIfRestored();
     if (held.isPresent()) {
@@ -304,7 +310,7 @@ final class SiteServer {
     }
     if (stored("decision", PromotionDecision.class).isEmpty()) {
       begin("ending Tidemark's sessions", true);
-      endTidemarksSessions();
+      otherSessions().endTidemarks();
       if (isHead()) {
         session.execute("DELETE FROM tidemark.serving");
       }
@@ -328,69 +334,8 @@ final class SiteServer {
     endWatch();
   }
 
-  private void endTidemarksSessions() throws SQLException {
-    String theirs =
-        """
-        SELECT pid::text FROM pg_stat_activity WHERE datname = current_database() AND pid NOT IN (pg_backend_pid(), ?)
-          AND application_name ~ '^tidemark ' AND pg_has_role(usesysid, 'USAGE') AND backend_start < ?::timestamptz
-        """;
-    String now = session.text("SELECT clock_timestamp()::text");
-    long started = System.nanoTime();
-    for (List<String> pids = session.texts(theirs, second.backendPid(), now);
-        !pids.isEmpty();
-        pids = session.texts(theirs, second.backendPid(), now)) {
-      if (System.nanoTime() - started > READERS_TIMEOUT_NANOS) {
-        throw new ProblemException(
-            "Tidemark's sessions on %s do not end".formatted(uri),
-            "Those are the processes %s. On a head, one may be connecting to a copy that is frozen."
-                .formatted(pids),
-            "Stop any such copy, or restart this server, and run \"tidemark promote\" again.");
-      }
-      end(session, pids);
-      session.execute("SELECT pg_sleep(0.02)");
-    }
-  }
-
-  /**
-   * Waits briefly for the snapshots that are open now to end, and then terminates their sessions.
-   * They would see the tables as they were before the rewind, with no view to hide that. Sessions
-   * that have used a cut-off or pin are terminated at once, since they would go on at the present.
-   */
-  void awaitOrEndReaders() throws SQLException, InterruptedException {
-    end(session, session.texts(Sql.load(SiteServer.class, "readers-of-cutoffs.sql")));
-    String open =
-        """
-        SELECT pid || ' ' || virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
-        WHERE datname = current_database() AND backend_xmin IS NOT NULL AND virtualxid = virtualtransaction
-          AND usesysid IS NOT NULL AND backend_type IS DISTINCT FROM 'walsender' AND pid NOT IN (pg_backend_pid(), ?)
-        """;
-    List<String> old = new ArrayList<>(session.texts(open, second.backendPid()));
-    for (long started = System.nanoTime(); !old.isEmpty(); ) {
-      List<String> pids = old.stream().map(each -> each.split(" ", -1)[0]).toList();
-      if (System.nanoTime() - started > READERS_TIMEOUT_NANOS) {
-        throw new ProblemException(
-            "readers with old snapshots hold up the promotion of " + uri,
-            "The readers are the processes " + pids + ", and this user may not end them.",
-            "End them, and run \"tidemark promote\" again.");
-      } else if (System.nanoTime() - started > READERS_GRACE_NANOS) {
-        end(session, pids);
-      }
-      Thread.sleep(20);
-      old.retainAll(session.texts(open, second.backendPid()));
-    }
-  }
-
-  /** Terminates the sessions, except those that this user may not terminate. */
-  static void end(Session session, List<String> pids) throws SQLException {
-    for (String pid : pids) {
-      try {
-        session.call("SELECT pg_terminate_backend(?::int)", pid);
-      } catch (SQLException e) {
-        if (!"42501".equals(e.getSQLState())) {
-          throw e;
-        }
-      }
-    }
+  OtherSessions otherSessions() {
+    return new OtherSessions(uri, session, second.backendPid());
   }
 
   /** Makes all earlier commits durable, with one synchronous commit that writes. */
@@ -414,6 +359,17 @@ final class SiteServer {
 
   SessionMonitor monitor() {
     return monitor;
+  }
+
+  /** The last one is kept, since a promotion asks several times while writes are stopped. */
+  DefinitionChoice exact(Catalog catalog, String definitions) throws SQLException {
+    if (lastExact
+        .filter(last -> last.definitions.equals(definitions) && last.catalog.equals(catalog))
+        .isEmpty()) {
+      DefinitionChoice choice = DefinitionChoice.exact(catalog, parser.parse(definitions));
+      lastExact = Optional.of(new Exact(catalog, definitions, choice));
+    }
+    return lastExact.orElseThrow().choice;
   }
 
   DefinitionParser parser() {

@@ -42,13 +42,14 @@ final class StepRunner {
   private final BatchSessions batches;
   private boolean patient;
 
-  StepRunner(Scope scope, SiteServer server, DatabaseSettings ofSource) throws SQLException {
+  StepRunner(Scope scope, SiteServer server, DatabaseSettings ofSource, int applyConnections)
+      throws SQLException {
     this.server = server;
     session = server.session();
     String settings = StoredSteps.SETTINGS + "; " + SourceSettings.forSession(ofSource);
     session.execute(settings + "; SET maintenance_work_mem = '512MB'");
     stored = new StoredSteps(session);
-    batches = new BatchSessions(scope, server, settings);
+    batches = new BatchSessions(scope, server, settings, applyConnections);
   }
 
   boolean hasUntried(ConversionPhase phase) throws SQLException {
@@ -67,7 +68,7 @@ final class StepRunner {
    */
   void run(ConversionPhase phase, boolean urgent) throws SQLException, InterruptedException {
     if (urgent && phase == ConversionPhase.CONVERT) {
-      server.awaitOrEndReaders();
+      server.otherSessions().awaitOrEndReaders();
     }
     try {
       session.execute("SET synchronous_commit = off");
@@ -98,7 +99,8 @@ final class StepRunner {
                     each -> each.phase() == phase && (patient || !each.putOff()),
                     Collectors.mapping(Unfinished::step, Collectors.toList())));
     StepSchedule schedule =
-        new StepSchedule(due.get(true), due.get(false), batches.count(), batchSize(phase, urgent));
+        new StepSchedule(
+            due.get(true), due.get(false), batches.count(!urgent), batchSize(phase, urgent));
     boolean limited = !patient && phase.compareTo(ConversionPhase.UNIQUE_INDEXES) <= 0;
     boolean helped = false;
     while (!schedule.isFinished()) {

@@ -126,6 +126,14 @@ record StoredSteps(Session session) {
         scripts.stream().mapToInt(Script::number).toArray());
   }
 
+  /** The steps that are not done, but for the tidying that has not been tried yet. */
+  List<PromotionReport.LeftOut> leftOut() throws SQLException {
+    return session.list(
+        "SELECT subject, failure FROM tidemark.promotion_step WHERE NOT done AND (phase <> ? OR failure IS NOT NULL) ORDER BY number",
+        row -> new PromotionReport.LeftOut(row.getString(1), row.getString(2)),
+        ConversionPhase.TIDY.name());
+  }
+
   void leaveOut(int number, String reason) throws SQLException {
     session.call(
         "UPDATE tidemark.promotion_step SET failure = ?, put_off = false WHERE number = ? AND NOT done",

@@ -5,17 +5,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.ChannelProgress;
-import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
@@ -28,6 +27,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.inplace.Reversal;
 import tidemark.node.bootstrap.inplace.Seal;
 import tidemark.node.bootstrap.inplace.Workspace;
@@ -65,10 +65,13 @@ final class NewPrimary {
   /** What the site had at the fence. The promotion removes it. */
   private record Drained(Catalog catalog, TimedLsn lastCommit) {}
 
+  /** See {@link Workspace#objectsOf}. */
+  private record OwnObjects(Map<String, Integer> ids) {}
+
   private final Scope scope;
   private final DatabaseUri uri;
   private final Session session;
-  private final Map<String, Object> details = new HashMap<>();
+  private final Map<String, Object> details = new ConcurrentHashMap<>();
   private Optional<SwitchoverRecord> record;
   private Optional<ReversedSource> stream = Optional.empty();
 
@@ -184,7 +187,7 @@ final class NewPrimary {
 
   /** Does all for the new slot that can be done while the old source takes writes. */
   void reserveAbove(Position old, long mostWalSkipped) throws SQLException {
-    Stream.of(Drained.class, Seal.Sealed.class, Reversal.class, SchemaChange.Ddl.class)
+    Stream.of(Drained.class, Seal.Sealed.class, OwnObjects.class, ReversedSource.Start.class)
         .forEach(Json::prepare);
     for (int pass = 0; pass < 2; pass++) {
       stream().moveWalAbove(new Lsn(old.read().bits() + WAL_MARGIN_BYTES), mostWalSkipped);
@@ -220,22 +223,53 @@ final class NewPrimary {
   /** {@code reversed} is the configuration in the new direction. */
   void startStream(Config reversed, long mostWalSkipped, Inventory ofSource) throws Exception {
     Seal.Sealed sealed = noted("sealed", Seal.Sealed.class);
-    Catalog before = noted("drained", Drained.class).catalog();
     sealed.complete(session);
     Inventory here = Inventory.of(session);
     note("differences", ofSource.differencesOf(here).toArray(PromotionReport.LeftOut[]::new));
     note("awaited keys", ofSource.keysNotIn(here));
     stream().moveWalAbove(sealed.endOfWal(), Math.min(mostWalSkipped, MOST_SKIPPED_IN_THE_STOP));
-    ReversedSource.Start start = stream().start(open(), reversed.selection(), reversed.replica());
+    Session other = open();
+    List<Task> tasks =
+        List.of(
+            () -> note("objects", new OwnObjects(Workspace.objectsOf(session))),
+            () ->
+                note(
+                    other,
+                    "start",
+                    stream()
+                        .start(
+                            other,
+                            reversed.selection(),
+                            reversed.replica(),
+                            reversed.apply().connections())));
+    scope.runAll("starting", tasks.size(), tasks);
     session.execute(String.join(";\n", sealed.cutoffGrants()));
-    Heirs heirs = Heirs.of(sealed.objects(), Workspace.objectsOf(session));
+  }
+
+  /** As {@link Reversal#startsLower}, without making the reversal while writes are stopped. */
+  boolean startsLower() throws SQLException {
+    Lsn start = noted("start", ReversedSource.Start.class).at().lsn();
+    return !start.covers(noted("sealed", Seal.Sealed.class).endOfWal());
+  }
+
+  /** It follows from what was noted before writes opened, and is made only once. */
+  Reversal reversal(Config reversed) throws SQLException {
+    Optional<Reversal> made = find("reversal", Reversal.class);
+    if (made.isPresent()) {
+      return made.get();
+    }
+    Seal.Sealed sealed = noted("sealed", Seal.Sealed.class);
+    Catalog before = noted("drained", Drained.class).catalog();
+    ReversedSource.Start start = noted("start", ReversedSource.Start.class);
+    Heirs heirs = Heirs.of(sealed.objects(), noted("objects", OwnObjects.class).ids());
     Catalog catalog = heirs.closingTheOthers(before, start.catalog(), start.at());
     Setup setup =
         formerSetup()
             .reversed(start.slot(), catalog, start.at().lsn(), sealed.endOfWal(), reversed);
-    note(
-        "reversal",
-        new Reversal(before, formerSetup().slot().name(), sealed.endOfWal(), heirs, setup));
+    Reversal reversal =
+        new Reversal(before, formerSetup().slot().name(), sealed.endOfWal(), heirs, setup);
+    note("reversal", reversal);
+    return reversal;
   }
 
   /**
@@ -257,21 +291,20 @@ final class NewPrimary {
     return differences;
   }
 
-  Reversal reversal() throws SQLException {
-    return noted("reversal", Reversal.class);
-  }
-
   /** The first time counts. */
   void noteTime(Event event) throws SQLException {
-    if (SwitchoverRecord.detail(session, event.name(), Long.class).isEmpty()) {
+    if (find(event.name(), Long.class).isEmpty()) {
       note(
           event.name(),
           session.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e3)::int8"));
     }
   }
 
-  void noteLeftOut(List<PromotionReport.LeftOut> leftOut) throws SQLException {
-    note("left out", leftOut.toArray(PromotionReport.LeftOut[]::new));
+  /**
+   * What only the comparison has found missing. The promotion's own list is kept with its steps.
+   */
+  void noteUnlisted(List<PromotionReport.LeftOut> unlisted) throws SQLException {
+    note("unlisted", unlisted.toArray(PromotionReport.LeftOut[]::new));
   }
 
   Lsn endOfWal() throws SQLException {
@@ -279,14 +312,17 @@ final class NewPrimary {
   }
 
   SwitchoverReport report(
-      Config reversed, Optional<VerifyReport.Verdict> verdict, Map<String, Double> seconds)
+      Config reversed,
+      List<PromotionReport.LeftOut> leftOut,
+      Optional<VerifyReport.Verdict> verdict,
+      Map<String, Double> seconds)
       throws SQLException {
     Map<String, String> replicas = new TreeMap<>();
     reversed.copies().forEach(copy -> replicas.put(copy.site(), copy.uri().toString()));
     TimedLsn last = noted("drained", Drained.class).lastCommit();
     long stopped = noted(Event.STOPPED.name(), Long.class);
     long opened = noted(Event.OPENED.name(), Long.class);
-    Setup setup = reversal().setup();
+    Setup setup = reversal(reversed).setup();
     return new SwitchoverReport(
         uri.toString(),
         replicas,
@@ -300,22 +336,33 @@ final class NewPrimary {
         Instant.ofEpochMilli(stopped).toString(),
         Instant.ofEpochMilli(opened).toString(),
         (opened - stopped) / 1e3,
-        reversal().keptTables().size(),
+        reversal(reversed).keptTables().size(),
         List.copyOf(setup.catalog().closuresByName().keySet()),
-        List.of(noted("left out", PromotionReport.LeftOut[].class)),
+        Stream.concat(
+                leftOut.stream(),
+                find("unlisted", PromotionReport.LeftOut[].class).stream().flatMap(Stream::of))
+            .toList(),
         verdict.orElse(null),
         seconds);
   }
 
   private void note(String name, Object value) throws SQLException {
-    SwitchoverRecord.saveDetail(session, name, value);
+    note(session, name, value);
+  }
+
+  private void note(Session through, String name, Object value) throws SQLException {
+    SwitchoverRecord.saveDetail(through, name, value);
     details.put(name, value);
   }
 
-  private <T> T noted(String name, Class<T> type) throws SQLException {
+  private <T> Optional<T> find(String name, Class<T> type) throws SQLException {
     if (!details.containsKey(name)) {
-      details.put(name, SwitchoverRecord.detail(session, name, type).orElseThrow());
+      SwitchoverRecord.detail(session, name, type).ifPresent(found -> details.put(name, found));
     }
-    return type.cast(details.get(name));
+    return Optional.ofNullable(type.cast(details.get(name)));
+  }
+
+  private <T> T noted(String name, Class<T> type) throws SQLException {
+    return find(name, type).orElseThrow();
   }
 }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import tidemark.core.Problem;
-import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.config.Config;
@@ -25,6 +24,7 @@ import tidemark.node.bootstrap.inplace.Workspace;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.source.ReversedSource;
+import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceStop;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
@@ -86,6 +86,8 @@ record Obstacles(Config config, Site site) {
     List<Problem> problems = new ArrayList<>(lastingOfTheReplicator());
     Database source = Database.source((DatabaseUri) config.source());
     Database asked = source;
+    // Kept apart, since they stand in the way of no further check.
+    List<Problem> cutoffs = new ArrayList<>();
     try (Scope scope = new Scope()) {
       Session old = source.open(scope, "check");
       requireSuperuser(old, source.uri(), problems);
@@ -95,7 +97,7 @@ record Obstacles(Config config, Site site) {
         requireSuperuser(session, copy.uri(), problems);
         PromotedCheck.problem(session, copy.uri()).ifPresent(problems::add);
         if (problems.isEmpty()) {
-          problems.addAll(session.problems(CUTOFFS, copy.site()));
+          cutoffs.addAll(session.problems(CUTOFFS, copy.site()));
         }
         if (problems.isEmpty() && copy.site().equals(site.name())) {
           problems.addAll(ofThePair(old, session, copy.uri()));
@@ -106,6 +108,7 @@ record Obstacles(Config config, Site site) {
       problems.add(
           SourceStop.refused(e) ? SourceStop.foundClosed(source.uri()) : asked.cannotUse(e));
     }
+    problems.addAll(cutoffs);
     return problems;
   }
 
@@ -157,10 +160,13 @@ record Obstacles(Config config, Site site) {
       ReversedSource.tryReplicationLogin(uri);
     }
     Catalog catalog = new CatalogVersions(target).latest().source();
+    // The site may not have the newest tables yet.
+    List<Integer> replicated =
+        old.list(new SourceCatalog(config.selection()).selectedRelations(), row -> row.getInt(1));
     problems.addAll(
         old.problems(
             Sql.template(getClass(), "obstacles.sql", Map.of("ours", Workspace.OWN_SCHEMAS)),
-            Ints.toArray(ReducedCatalog.relations(catalog)),
+            Ints.toArray(replicated),
             Math.max(majorVersion(old), majorVersion(target))));
     List<String> asText =
         catalog.tables().stream()

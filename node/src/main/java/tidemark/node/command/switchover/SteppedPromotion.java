@@ -129,4 +129,9 @@ final class SteppedPromotion implements PromotionHooks {
   public boolean guardsSource() {
     return true;
   }
+
+  @Override
+  public boolean tidiesLater() {
+    return true;
+  }
 }

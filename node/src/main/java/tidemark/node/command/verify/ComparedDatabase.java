@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import tidemark.node.base.postgres.Database;
@@ -28,6 +29,8 @@ final class ComparedDatabase {
   /** The network timeout. Reading a piece takes far less, unless it waits behind a long lock. */
   static final Duration NETWORK_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final String BEGIN_NOW = "BEGIN READ ONLY";
+
   private static final String PLANS =
       """
       SET enable_seqscan = off; SET enable_tidscan = on; SET enable_hashagg = on;
@@ -44,6 +47,7 @@ final class ComparedDatabase {
   private final Database database;
   private final String begin;
   private final int jobs;
+  private final Semaphore freeJobs;
   private final Optional<SnapshotWatchdog> watchdog;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
@@ -65,6 +69,7 @@ final class ComparedDatabase {
     this.database = database;
     this.begin = begin;
     this.jobs = jobs;
+    freeJobs = new Semaphore(jobs, true);
   }
 
   /** Its readers give way to the source's own statements. */
@@ -80,7 +85,7 @@ final class ComparedDatabase {
   }
 
   <T> T inSnapshot(Query<T> query) throws SQLException {
-    return run(session -> within(session, begin, query));
+    return asJob(begin, query);
   }
 
   /**
@@ -103,8 +108,7 @@ final class ComparedDatabase {
           session -> {
             session.execute("LOCK ONLY " + table + " IN ACCESS SHARE MODE");
             RestrictedTableReader tableReader =
-                RestrictedTableReader.enter(
-                    session, inNewSnapshot(outside -> TableAccess.of(outside, table)));
+                RestrictedTableReader.enter(session, presentAccessTo(table));
             return tableReader.run(
                 query.apply(tableReader.relation(), range.condition()),
                 result,
@@ -142,12 +146,32 @@ final class ComparedDatabase {
   }
 
   <T> T inNewSnapshot(Query<T> query) throws SQLException {
-    return run(session -> within(session, "BEGIN READ ONLY", query));
+    return asJob(BEGIN_NOW, query);
   }
 
   /** In a new snapshot. Whatever the query writes is rolled back. */
   <T> T asTrial(Query<T> query) throws SQLException {
-    return run(session -> within(session, "BEGIN READ WRITE", query));
+    return asJob("BEGIN READ WRITE", query);
+  }
+
+  /** Takes no job of its own, since its caller has one. */
+  private TableAccess presentAccessTo(String table) throws SQLException {
+    return run(session -> within(session, BEGIN_NOW, own -> TableAccess.of(own, table)));
+  }
+
+  /** Waits while all jobs are taken. */
+  private <T> T asJob(String start, Query<T> query) throws SQLException {
+    try {
+      freeJobs.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("reading " + name + " was interrupted", e);
+    }
+    try {
+      return run(session -> within(session, start, query));
+    } finally {
+      freeJobs.release();
+    }
   }
 
   void runAll(List<Task> tasks) throws Exception {

@@ -46,7 +46,7 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
     throw failure;
   }
 
-  <T> T query(ComparedDatabase.Query<T> query) throws SQLException {
+  synchronized <T> T query(ComparedDatabase.Query<T> query) throws SQLException {
     try {
       return query.run(session);
     } catch (IOException e) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
@@ -18,6 +19,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.base.terminal.ProgressBar;
 import tidemark.node.io.source.SnapshotWatchdog;
 
@@ -97,13 +99,13 @@ public final class Verification {
     VerifyPass pass = new VerifyPass(snapshots, request);
     if (pass.hasAWholeSite()) {
       altered = request.rowsOnly() ? List.of() : pass.alteredDefinitions();
-      compare(pass);
+      compare(scope, pass);
     } else if (!snapshots.isWorthRetrying() || last) {
       throw snapshots.noCopy();
     }
   }
 
-  private void compare(VerifyPass pass) throws Exception {
+  private void compare(Scope scope, VerifyPass pass) throws Exception {
     Set<Integer> ids = pending.orElseGet(() -> request.relationsIn(pass));
     pending = Optional.of(ids);
     Map<Integer, String> names = pass.names();
@@ -117,18 +119,31 @@ public final class Verification {
           VerifyReport.Outcome.notCompared(
               names.get(id), VerifyReport.Verdict.INCOMPLETE, "the source ended the snapshot"));
     }
-    try (ProgressBar bar = new ProgressBar(progress)) {
-      for (int done = 0; done < relations.size(); done++) {
-        int id = relations.get(done);
-        bar.step((double) done / relations.size(), "comparing " + names.get(id));
-        VerifyPass.Result result = confirmed(id, pass.compare(id, names.get(id)));
-        outcomes.put(id, result.outcome());
-        if (result.isFinal()) {
-          ids.remove(id);
-        } else {
-          result.outcome().unchecked().forEach(why -> progress.accept(names.get(id) + ": " + why));
-        }
+    try (ProgressBar bar = new ProgressBar(progress);
+        Scope comparing = scope.own(new Scope())) {
+      AtomicInteger begun = new AtomicInteger();
+      List<Task> comparisons = new ArrayList<>();
+      for (int id : relations) {
+        String name = names.get(id);
+        comparisons.add(
+            () -> {
+              synchronized (this) {
+                bar.step((double) begun.getAndIncrement() / relations.size(), "comparing " + name);
+              }
+              keep(id, name, pass.compare(id, name));
+            });
       }
+      comparing.runAll("comparing", request.jobs(), comparisons);
+    }
+  }
+
+  private synchronized void keep(int id, String name, VerifyPass.Result found) {
+    VerifyPass.Result result = confirmed(id, found);
+    outcomes.put(id, result.outcome());
+    if (result.isFinal()) {
+      pending.orElseThrow().remove(id);
+    } else {
+      result.outcome().unchecked().forEach(why -> progress.accept(name + ": " + why));
     }
   }
 

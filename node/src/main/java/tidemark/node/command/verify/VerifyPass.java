@@ -43,7 +43,7 @@ final class VerifyPass {
   private final RowHash hash;
   private final List<String> absences;
 
-  /** Each team has one copy of every shard of a site. Together the teams include every copy. */
+  /** Each set has one copy of every shard of a site. Together the sets include every copy. */
   private final List<List<Frozen>> copySets = new ArrayList<>();
 
   private final List<ViewCheck> viewChecks = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -39,9 +40,9 @@ final class ViewCheck {
   private final Optional<HeadSnapshot> head;
   private final List<List<Frozen>> copySets;
   private final RowHash hash;
-  private final Map<Stored, Sum> sums = new HashMap<>();
+  private final Map<Stored, Sum> sums = new ConcurrentHashMap<>();
 
-  /** Each team has one copy of every shard. A head may read any of them. */
+  /** Each set has one copy of every shard. A head may read any of them. */
   ViewCheck(Optional<HeadSnapshot> head, List<List<Frozen>> copySets, RowHash hash) {
     this.head = head;
     this.copySets = copySets;

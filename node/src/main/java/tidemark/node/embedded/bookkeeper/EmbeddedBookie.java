@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
@@ -93,10 +94,22 @@ public final class EmbeddedBookie {
     scope.own(this::close);
   }
 
+  /** Settings for a bookie whose ZooKeeper servers may change while it runs. */
+  public static ServerConfiguration settings(Supplier<String> metadataUri) {
+    return new ServerConfiguration() {
+      @Override
+      public String getMetadataServiceUri() {
+        return metadataUri.get();
+      }
+    };
+  }
+
   /** BookKeeper's own driver would make a ZooKeeper client that leaks sessions. */
   public static MetadataBookieDriver connect(Scope scope, ServerConfiguration settings)
       throws Exception {
-    String servers = URI.create(settings.getMetadataServiceUri()).getAuthority().replace(';', ',');
+    Supplier<String> servers =
+        () ->
+            URI.create(settings.getMetadataServiceUriUnchecked()).getAuthority().replace(';', ',');
     LedgerMetadataZooKeeper zooKeeper =
         scope.own(new LedgerMetadataZooKeeper(servers, settings.getZkTimeout()));
     zooKeeper.connect();

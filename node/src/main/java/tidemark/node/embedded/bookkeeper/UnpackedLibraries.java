@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.bookkeeper.util.PageCacheUtil;
 
 /**
  * BookKeeper and RocksDB unpack native code into temporary files, 15 MB at each start, and remove
@@ -16,10 +17,13 @@ public final class UnpackedLibraries {
   private static final Pattern UNPACKED =
       Pattern.compile("(/.*/(?:librocksdbjni\\d+\\.so|(native\\d+)/[^/]+\\.so))$");
 
+  private static final int NO_FILE = -1;
+
   private UnpackedLibraries() {}
 
   public static void remove() {
-    // The checksum's library would otherwise be loaded later, with the first frame.
+    // These two would otherwise be loaded later, with the journal's first file and the first frame.
+    PageCacheUtil.bestEffortRemoveFromPageCache(NO_FILE, 0, 0);
     var unused = Crc32cIntChecksum.computeChecksum(Unpooled.EMPTY_BUFFER);
     try {
       for (String mapping : Files.readAllLines(Path.of("/proc/self/maps"))) {

@@ -4,18 +4,19 @@ import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.election.Quorum;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.PrivateFolder;
@@ -29,9 +30,10 @@ public final class EmbeddedZooKeeper {
   private static final String CHECKSUM_ERROR = "CRC check failed";
   private static final long WATCH_MILLIS = 100;
   private static final long PURGE_MILLIS = 30_000;
+  private static final long ASIDE_MILLIS = 3000;
 
-  /** A session's id begins with its server's, in one signed byte. */
-  private static final int HIGHEST_ID = 127;
+  /** After a change, all nodes first read it and elect their leaders, for which they need us. */
+  private static final long CHANGE_DELAY_MILLIS = 4000;
 
   /** Where in the role's directory ZooKeeper keeps its snapshots and transaction logs. */
   private static final String FILES = "data/version-2";
@@ -45,18 +47,142 @@ public final class EmbeddedZooKeeper {
     default boolean isServing() {
       return true;
     }
+
+    default boolean isLeading() {
+      return false;
+    }
   }
 
-  private EmbeddedZooKeeper() {}
+  private static volatile boolean leading;
+
+  private final Supplier<Config> config;
+  private final NodeConfig self;
+  private final DiskProof.Starter proof;
+  private final Path files;
+  private final CountDownLatch started = new CountDownLatch(1);
+  private final AtomicBoolean mustStepAside = new AtomicBoolean();
+  private volatile boolean serving;
+
+  /** The last run in this process had caught up, and ended with no failure: the disk is current. */
+  private boolean hasJustServed;
+
+  private EmbeddedZooKeeper(
+      Supplier<Config> config, NodeConfig self, DiskProof.Starter proof, Path files) {
+    this.config = config;
+    this.self = self;
+    this.proof = proof;
+    this.files = files;
+  }
 
   /**
-   * Returns once it listens, with a way to ask whether it serves clients. A server that fails is
-   * started anew, from what its files hold.
+   * Returns once it listens. A server that fails is started anew, from what its files hold. So is
+   * one whose peers change; see {@link Quorum}.
    */
-  public static BooleanSupplier start(
-      Scope scope, Config config, NodeConfig self, DiskProof.Starter proof) throws Exception {
+  public static EmbeddedZooKeeper start(
+      Scope scope, Supplier<Config> config, NodeConfig self, DiskProof.Starter proof)
+      throws Exception {
     Path folder = PrivateFolder.create(self.dataDir().resolve("coordination"));
-    Path files = Files.createDirectories(folder.resolve(FILES));
+    EmbeddedZooKeeper server =
+        new EmbeddedZooKeeper(config, self, proof, Files.createDirectories(folder.resolve(FILES)));
+    scope.spawnWithRetry(
+        new Retry("purging ZooKeeper's files"), unused -> keepPurging(server.files));
+    Retry retry = new Retry("coordination");
+    scope.spawn(
+        "coordination",
+        () -> {
+          while (true) {
+            retry.run(server::runOnce);
+            if (server.mustStepAside.getAndSet(false)) {
+              LOG.info(
+                  "coordination: this node is slow, so it leaves its clients and any lead to the others");
+              Thread.sleep(ASIDE_MILLIS);
+            }
+          }
+        });
+    server.started.await();
+    return server;
+  }
+
+  /** Whether it serves clients, with its present peers. */
+  public boolean isServing() {
+    return serving;
+  }
+
+  /** Whether a server of this process leads a quorum. */
+  public static boolean isLeadingHere() {
+    return leading;
+  }
+
+  /** Leaves the quorum for a moment. The others then elect a leader, and keep all clients. */
+  public void stepAside() {
+    mustStepAside.set(true);
+  }
+
+  /** The same, for a server whose disk nothing but its peers can vouch for. */
+  public static EmbeddedZooKeeper start(Scope scope, Config config, NodeConfig self)
+      throws Exception {
+    return start(scope, () -> config, self, (run, folder) -> DiskProof.NONE);
+  }
+
+  /** Returns when the peers have changed, or the server is to step aside. */
+  private void runOnce(Scope run) throws Exception {
+    List<NodeConfig> members = quorum();
+    boolean trusted = hasJustServed;
+    hasJustServed = false;
+    if (members.isEmpty()) {
+      started.countDown();
+      Thread.sleep(WATCH_MILLIS);
+      return;
+    }
+    Running server =
+        members.size() > 1
+            ? startMember(run, settings(members), trusted)
+            : StandaloneServer.start(run, settings(members));
+    started.countDown();
+    run.own(() -> serving = false);
+    run.own(() -> leading = false);
+    for (; addresses(quorum()).equals(addresses(members)); Thread.sleep(WATCH_MILLIS)) {
+      server.check();
+      serving = server.isServing();
+      leading = server.isLeading();
+      trusted |= serving;
+      if (mustStepAside.get()) {
+        hasJustServed = trusted;
+        return;
+      }
+    }
+    serving = false;
+    Thread.sleep(CHANGE_DELAY_MILLIS);
+    server.check();
+    hasJustServed = trusted;
+    LOG.info(
+        "coordination: the servers are now {}", quorum().stream().map(NodeConfig::name).toList());
+  }
+
+  /** Empty while this node has yet to be added, and once it has been removed. */
+  private List<NodeConfig> quorum() {
+    List<NodeConfig> listed = config.get().membersWith(NodeConfig.Role.COORDINATION);
+    return listed.stream().anyMatch(member -> member.name().equals(self.name()))
+        ? listed
+        : List.of();
+  }
+
+  private static Map<String, Integer> ids(List<NodeConfig> members) {
+    return new Quorum(members.stream().map(NodeConfig::name).toList()).ids();
+  }
+
+  private static Map<String, String> addresses(List<NodeConfig> members) {
+    Map<String, Integer> ids = ids(members);
+    return members.stream()
+        .collect(
+            Collectors.toMap(
+                peer -> "server." + ids.get(peer.name()),
+                peer -> peer.host() + ":" + peer.quorumPort() + ":" + peer.electionPort()));
+  }
+
+  private QuorumPeerConfig settings(List<NodeConfig> members)
+      throws IOException, QuorumPeerConfig.ConfigException {
+
     Properties settings = new Properties();
     settings.put("dataDir", files.getParent().toString());
     ZooKeeperClientPort.configure(settings, self);
@@ -69,73 +195,35 @@ public final class EmbeddedZooKeeper {
             "maxClientCnxns", "0",
             "admin.enableServer", "false",
             "preAllocSize", "4096"));
-    scope.spawnWithRetry(new Retry("purging ZooKeeper's files"), unused -> keepPurging(files));
-    List<NodeConfig> quorum = config.membersWith(NodeConfig.Role.COORDINATION);
-    if (quorum.size() > 1) {
-      for (NodeConfig peer : quorum) {
-        settings.put(
-            "server." + ids(quorum).get(peer),
-            peer.host() + ":" + peer.quorumPort() + ":" + peer.electionPort());
-      }
+    if (members.size() > 1) {
+      settings.putAll(addresses(members));
+      Files.writeString(files.resolveSibling("myid"), ids(members).get(self.name()) + "\n");
       // Otherwise a member that has waited long for the others repeats its vote once a minute.
       System.setProperty(FastLeaderElection.MAX_NOTIFICATION_INTERVAL, "800");
     }
-    AtomicBoolean serving = new AtomicBoolean();
-    CountDownLatch started = new CountDownLatch(1);
-    scope.spawnWithRetry(
-        new Retry("coordination"),
-        run -> {
-          Running server;
-          if (quorum.size() > 1) {
-            Files.writeString(files.resolveSibling("myid"), ids(quorum).get(self) + "\n");
-            server = startMember(run, parse(settings), files, proof);
-          } else {
-            server = StandaloneServer.start(run, parse(settings));
-          }
-          started.countDown();
-          run.own(() -> serving.set(false));
-          while (true) {
-            server.check();
-            serving.set(server.isServing());
-            Thread.sleep(WATCH_MILLIS);
-          }
-        });
-    started.await();
-    return serving::get;
-  }
-
-  /** The same, for a server whose disk nothing but its peers can vouch for. */
-  public static BooleanSupplier start(Scope scope, Config config, NodeConfig self)
-      throws Exception {
-    return start(scope, config, self, (run, folder) -> DiskProof.NONE);
-  }
-
-  /**
-   * A member's id follows from its name, and not from its place in the file. So the others keep
-   * theirs while one is replaced, and the nodes have different files.
-   */
-  private static Map<NodeConfig, Integer> ids(List<NodeConfig> quorum) {
-    Map<NodeConfig, Integer> ids = new HashMap<>();
-    for (NodeConfig member : quorum) {
-      int id = Math.floorMod(member.name().hashCode(), HIGHEST_ID) + 1;
-      while (ids.containsValue(id)) {
-        id = id % HIGHEST_ID + 1;
-      }
-      ids.put(member, id);
-    }
-    return ids;
+    QuorumPeerConfig parsed = new QuorumPeerConfig();
+    parsed.parseProperties(settings);
+    return parsed;
   }
 
   /**
    * After a restart of all, the others wait for every member's vote. One whose log fails its
    * checksum can never give it, unless it starts again as with an empty disk.
    */
-  private static Running startMember(
-      Scope run, QuorumPeerConfig settings, Path files, DiskProof.Starter proof) throws Exception {
+  private Running startMember(Scope run, QuorumPeerConfig settings, boolean trusted)
+      throws Exception {
     DiskProof disk = proof.start(run, Files.createDirectories(files));
     try {
       return GuardedQuorumPeer.start(
-          run, settings, started -> new RecoveringQuorumPeer(started, disk));
+          run,
+          settings,
+          started -> {
+            RecoveringQuorumPeer peer = new RecoveringQuorumPeer(started, disk);
+            if (trusted) {
+              peer.trustDisk();
+            }
+            return peer;
+          });
     } catch (ExecutionException e) {
       if (String.valueOf(Throwables.getRootCause(e).getMessage()).startsWith(CHECKSUM_ERROR)) {
         Path aside = files.resolveSibling("damaged-" + System.currentTimeMillis());
@@ -144,13 +232,6 @@ public final class EmbeddedZooKeeper {
       }
       throw e;
     }
-  }
-
-  private static QuorumPeerConfig parse(Properties settings)
-      throws IOException, QuorumPeerConfig.ConfigException {
-    QuorumPeerConfig parsed = new QuorumPeerConfig();
-    parsed.parseProperties(settings);
-    return parsed;
   }
 
   /** Used instead of ZooKeeper's own purge, which prints each file's name to standard output. */

@@ -2,10 +2,12 @@ package tidemark.node.embedded.zookeeper;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -35,6 +37,9 @@ import tidemark.node.base.task.Scope;
  * <p>ZooKeeper also keeps its election connections through a partition. TCP has backed off by the
  * time that it heals, so the member would stay out for up to as long again. Here a member that is
  * looking for a leader and hears nobody connects anew.
+ *
+ * <p>ZooKeeper tells any server who leads, and lets it follow. Here one that is not in this
+ * member's list gets neither, which is what makes the replacement of a server safe.
  */
 class GuardedQuorumPeer extends QuorumPeer {
   private static final int MAX_HANDSHAKES = 32;
@@ -45,8 +50,13 @@ class GuardedQuorumPeer extends QuorumPeer {
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long STOP_MILLIS = 5000;
+  private static final int FIRST_DISCOVERY_TICKS = 8;
+
+  private static final Field VOTE_SENDER = serverIdOf(QuorumCnxManager.Message.class);
+  private static final Field LEARNER_ID = serverIdOf(LearnerHandler.class);
 
   private final CompletableFuture<Void> started;
+  private final AtomicInteger discoveryTicks = new AtomicInteger(FIRST_DISCOVERY_TICKS);
 
   /** A subclass's constructor. */
   @FunctionalInterface
@@ -99,6 +109,11 @@ class GuardedQuorumPeer extends QuorumPeer {
       }
 
       @Override
+      public boolean isLeading() {
+        return peer.getPeerState() == ServerState.LEADING;
+      }
+
+      @Override
       public void check() throws IOException {
         ((FailStopFiles) peer.getTxnFactory()).check();
         if (!peer.isAlive()) {
@@ -131,6 +146,29 @@ class GuardedQuorumPeer extends QuorumPeer {
     super.setCurrentEpoch(epoch);
   }
 
+  /**
+   * Those who elected a leader may not follow it, as when they have restarted since. ZooKeeper
+   * would wait for them as long as for a snapshot, while they may have no majority without it.
+   */
+  @Override
+  public int getInitLimit() {
+    return isAwaitingFollowers() ? discoveryTicks.get() : super.getInitLimit();
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST) {
+      discoveryTicks.set(FIRST_DISCOVERY_TICKS);
+    } else if (state == ZabState.ELECTION && getZabState() == ZabState.DISCOVERY) {
+      discoveryTicks.updateAndGet(ticks -> Math.min(2 * ticks, super.getInitLimit()));
+    }
+    super.setZabState(state);
+  }
+
+  private boolean isAwaitingFollowers() {
+    return leader != null && getZabState() == ZabState.DISCOVERY;
+  }
+
   /** Waits for the peer's own thread, which writes the files of its epochs. */
   private void releaseFiles() throws IOException, InterruptedException {
     try {
@@ -146,6 +184,24 @@ class GuardedQuorumPeer extends QuorumPeer {
   public synchronized void start() {
     super.start();
     started.complete(null);
+  }
+
+  private static Field serverIdOf(Class<?> type) {
+    try {
+      Field field = type.getDeclaredField("sid");
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("ZooKeeper has changed", e);
+    }
+  }
+
+  private boolean isMember(Field serverId, Object holder) {
+    try {
+      return getView().containsKey(serverId.getLong(holder));
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("ZooKeeper has changed", e);
+    }
   }
 
   @Override
@@ -169,6 +225,9 @@ class GuardedQuorumPeer extends QuorumPeer {
       /** The thread that sends also comes here, with this member's own vote. */
       @Override
       public void addToRecvQueue(Message vote) {
+        if (!isMember(VOTE_SENDER, vote)) {
+          return;
+        }
         if (!Thread.currentThread().equals(sender)) {
           heard = true;
         }
@@ -236,6 +295,10 @@ class GuardedQuorumPeer extends QuorumPeer {
       /** Called once the learner has introduced itself. */
       @Override
       public void registerLearnerHandlerBean(LearnerHandler learner, Socket socket) {
+        if (!isMember(LEARNER_ID, learner)) {
+          handshakeLimiter.reject(socket);
+          return;
+        }
         handshakeLimiter.leave(socket);
         super.registerLearnerHandlerBean(learner, socket);
       }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
@@ -20,19 +21,20 @@ import org.apache.zookeeper.client.HostProvider;
  * PromptHostProvider}.
  */
 public final class LedgerMetadataZooKeeper extends ZooKeeperClient {
-  private final String servers;
+  private final Supplier<String> servers;
   private final int sessionMillis;
   private final ZooKeeperWatcherBase watcher;
 
-  public LedgerMetadataZooKeeper(String servers, int sessionMillis) throws IOException {
+  public LedgerMetadataZooKeeper(Supplier<String> servers, int sessionMillis) throws IOException {
     this(servers, sessionMillis, new ZooKeeperWatcherBase(sessionMillis, false));
   }
 
-  private LedgerMetadataZooKeeper(String servers, int sessionMillis, ZooKeeperWatcherBase watcher)
+  private LedgerMetadataZooKeeper(
+      Supplier<String> servers, int sessionMillis, ZooKeeperWatcherBase watcher)
       throws IOException {
     // A dead machine would cost the first session a third of its timeout.
     super(
-        PromptHostProvider.likeliestOf(servers),
+        PromptHostProvider.likeliestOf(servers.get()),
         sessionMillis,
         watcher,
         new BoundExponentialBackoffRetryPolicy(0, 0, Integer.MAX_VALUE),
@@ -54,11 +56,16 @@ public final class LedgerMetadataZooKeeper extends ZooKeeperClient {
       PromptHostProvider.forgetLikeliest();
       throw e;
     }
-    HostProvider prompt = PromptHostProvider.of(servers);
+    HostProvider prompt = PromptHostProvider.of(servers, sessionMillis);
     prompt.onConnected();
-    Field field = ClientCnxn.class.getDeclaredField("hostProvider");
+    set("hostProvider", prompt);
+    set("connectTimeout", sessionMillis / prompt.size());
+  }
+
+  private void set(String name, Object value) throws ReflectiveOperationException {
+    Field field = ClientCnxn.class.getDeclaredField(name);
     field.setAccessible(true);
-    field.set(cnxn, prompt);
+    field.set(cnxn, value);
   }
 
   /**
@@ -87,6 +94,6 @@ public final class LedgerMetadataZooKeeper extends ZooKeeperClient {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    throw new IOException("no ZooKeeper server answers at " + servers);
+    throw new IOException("no ZooKeeper server answers at " + servers.get());
   }
 }

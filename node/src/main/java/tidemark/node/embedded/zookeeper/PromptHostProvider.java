@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ConnectStringParser;
@@ -29,6 +31,7 @@ import org.apache.zookeeper.client.StaticHostProvider;
 public final class PromptHostProvider implements HostProvider {
   private static final long HURRY_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long PAUSE_MILLIS = 50;
+  private static final int LONGEST_TRY_MILLIS = 2000;
 
   /** A server that is electing a leader, or has been killed, ends a try much sooner than this. */
   private static final long SILENT_NANOS = Duration.ofMillis(500).toNanos();
@@ -36,10 +39,12 @@ public final class PromptHostProvider implements HostProvider {
   /** The server that has last accepted any of this process's clients. */
   private static volatile String lastAccepting = "";
 
-  private final HostProvider servers;
+  private volatile HostProvider servers;
+  private Runnable followChanges = () -> {};
   private final LongSupplier clock;
   private final Set<String> avoided = new HashSet<>();
   private Optional<Long> lostNanos = Optional.empty();
+  private int triesInASession;
   private boolean connected;
   private String tried = "";
   private long triedNanos;
@@ -51,19 +56,38 @@ public final class PromptHostProvider implements HostProvider {
 
   /** A client that uses this provider. */
   public static ZooKeeper connect(
-      String connectString, int sessionMillis, Watcher watcher, boolean mayBeReadOnly)
+      Supplier<String> connectString, int sessionMillis, Watcher watcher, boolean mayBeReadOnly)
       throws IOException {
-    return new ZooKeeper(connectString, sessionMillis, watcher, mayBeReadOnly, of(connectString));
+    return new ZooKeeper(
+        connectString.get(),
+        sessionMillis,
+        watcher,
+        mayBeReadOnly,
+        of(connectString, sessionMillis));
   }
 
-  static PromptHostProvider of(String connectString) {
-    return new PromptHostProvider(
-        new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses()),
-        System::nanoTime);
+  /** The servers are asked for anew before each try, since nodes come and go. */
+  static PromptHostProvider of(Supplier<String> connectString, int sessionMillis) {
+    AtomicReference<String> known = new AtomicReference<>(connectString.get());
+    PromptHostProvider provider = new PromptHostProvider(stock(known.get()), System::nanoTime);
+    provider.followChanges =
+        () -> {
+          String now = connectString.get();
+          if (!known.getAndSet(now).equals(now)) {
+            provider.servers = stock(now);
+          }
+        };
+    provider.triesInASession = sessionMillis / LONGEST_TRY_MILLIS;
+    return provider;
+  }
+
+  private static HostProvider stock(String connectString) {
+    return new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses());
   }
 
   @Override
   public InetSocketAddress next(long spinDelay) {
+    followChanges.run();
     long now = clock.getAsLong();
     if (connected) {
       connected = false;
@@ -122,9 +146,13 @@ public final class PromptHostProvider implements HostProvider {
     servers.onConnected();
   }
 
+  /**
+   * The client divides its session's timeout by this, to get the time for one try. A bookie's
+   * session is so long that it would expire while the client waits for a silent server.
+   */
   @Override
   public int size() {
-    return servers.size();
+    return servers.size() == 1 ? 1 : Math.max(servers.size(), triesInASession);
   }
 
   @Override

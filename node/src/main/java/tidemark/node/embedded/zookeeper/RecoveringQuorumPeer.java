@@ -34,12 +34,16 @@ final class RecoveringQuorumPeer extends GuardedQuorumPeer {
     this.disk = disk;
   }
 
+  void trustDisk() {
+    caughtUp = true;
+    disk.caughtUp();
+  }
+
   @Override
   public void setZabState(ZabState state) {
     super.setZabState(state);
     if (state == ZabState.BROADCAST && !caughtUp) {
-      caughtUp = true;
-      disk.caughtUp();
+      trustDisk();
       LOG.info("coordination: this node has caught up, and now counts in elections");
     }
   }

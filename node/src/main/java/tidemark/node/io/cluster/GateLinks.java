@@ -39,7 +39,14 @@ public final class GateLinks {
   }
 
   /** {@code who} opens each line in the log. */
-  public void keep(Scope scope, Config config, String who) {
+  public void keep(Scope parent, LiveConfig live, String who) {
+    live.keepRunning(
+        parent,
+        now -> now.membersWith(NodeConfig.Role.GATE),
+        (scope, now) -> callAll(scope, now, who));
+  }
+
+  private void callAll(Scope scope, Config config, String who) {
     for (NodeConfig gate : config.membersWith(NodeConfig.Role.GATE)) {
       scope.spawnWithRetry(
           new Retry("%s's link to gate %s".formatted(who, gate.name())),

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import tidemark.core.election.ElectionTimeouts;
@@ -35,7 +37,7 @@ public final class Leadership {
   private final LeaderLease lease;
 
   /** Each wakes a thread that sends heartbeats. */
-  private final List<Signal> senders = new ArrayList<>();
+  private final List<Signal> senders = new CopyOnWriteArrayList<>();
 
   Leadership(
       ZooKeeperSession zooKeeper,
@@ -52,22 +54,30 @@ public final class Leadership {
   }
 
   /** Sends heartbeats for the other candidates to see, until the scope ends. */
-  synchronized void hold(Scope scope, Config config, List<NodeConfig> rivals) {
+  void hold(Scope scope, LiveConfig live, Function<Config, List<NodeConfig>> rivals) {
     scope.own(this::resign);
-    Signal beatDue = new Signal();
-    senders.add(beatDue);
-    keep(
+    boolean watched = !rivals.apply(live.get()).isEmpty();
+    Signal beatDue = newSender(scope);
+    keep(scope, "holding the lead of " + electionId, unused -> keepBeating(watched, beatDue));
+    live.keepRunning(
         scope,
-        "holding the lead of " + electionId,
-        unused -> keepBeating(!rivals.isEmpty(), beatDue));
-    for (NodeConfig rival : rivals) {
-      Signal heartbeatDue = new Signal();
-      senders.add(heartbeatDue);
-      keep(
-          scope,
-          "the spare %s %s".formatted(electionId, rival.name()),
-          link -> sendHeartbeats(link, config, rival, heartbeatDue));
-    }
+        rivals,
+        (links, config) -> {
+          for (NodeConfig rival : rivals.apply(config)) {
+            Signal heartbeatDue = newSender(links);
+            keep(
+                links,
+                "the spare %s %s".formatted(electionId, rival.name()),
+                link -> sendHeartbeats(link, config, rival, heartbeatDue));
+          }
+        });
+  }
+
+  private Signal newSender(Scope scope) {
+    Signal due = new Signal();
+    senders.add(due);
+    scope.own(() -> senders.remove(due));
+    return due;
   }
 
   /** The term's number, which is higher than that of any earlier term in this election. */

@@ -29,7 +29,7 @@ public final class LiveNodes {
     enter(scope, zooKeeper, Znodes.LIVE_NODES, self, () -> true);
   }
 
-  /** The same for having caught up, from the time when it first has. */
+  /** The same for having caught up, for as long as it has. */
   public static void announceCaughtUp(
       Scope scope, ZooKeeperSession zooKeeper, NodeConfig self, BooleanSupplier caughtUp) {
     enter(scope, zooKeeper, Znodes.CAUGHT_UP_NODES, self, caughtUp);
@@ -65,13 +65,21 @@ public final class LiveNodes {
     scope.spawnWithRetry(
         new Retry("announcing this node"),
         unused -> {
-          while (!due.getAsBoolean()) {
-            Thread.sleep(POLL_MILLIS);
+          while (true) {
+            while (!due.getAsBoolean()) {
+              Thread.sleep(POLL_MILLIS);
+            }
+            zooKeeper.awaitConnection();
+            // Closing it with the scope would wait for ZooKeeper, which may be stopping too.
+            PersistentNode entry =
+                new PersistentNode(
+                    zooKeeper.client(), CreateMode.EPHEMERAL, false, path, new byte[0]);
+            entry.start();
+            while (due.getAsBoolean()) {
+              Thread.sleep(POLL_MILLIS);
+            }
+            entry.close();
           }
-          zooKeeper.awaitConnection();
-          // Closing it would wait for ZooKeeper, which may be stopping too.
-          new PersistentNode(zooKeeper.client(), CreateMode.EPHEMERAL, false, path, new byte[0])
-              .start();
         });
   }
 }

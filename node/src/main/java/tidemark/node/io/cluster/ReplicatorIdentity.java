@@ -6,15 +6,15 @@ import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.stream.Stream;
 import tidemark.node.base.config.Config;
-import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 
 /**
  * Tells one replicator's nodes and commands from another's, by the databases that they write to.
  *
  * <p>A copy or a head belongs to one replicator, so two processes that name the same one belong
- * together. One in common is enough: nodes learn of an added or removed copy one restart at a time.
- * It needs no server to answer, and it guards against mistakes only; TLS keeps attackers out.
+ * together. One in common is enough: nodes learn of an added or removed copy one restart at a time,
+ * and the first databases still count when they have been retired. It needs no server to answer,
+ * and it guards against mistakes only; TLS keeps attackers out.
  *
  * @param databases a hash of the address of each copy and head
  */
@@ -23,10 +23,12 @@ public record ReplicatorIdentity(List<Long> databases) {
   private static final int MAX_SENT = 64;
 
   public static ReplicatorIdentity of(Config config) {
-    Stream<DatabaseUri> heads = config.sites().stream().flatMap(site -> site.heads().stream());
+
     return new ReplicatorIdentity(
-        Stream.concat(heads, config.copies().stream().map(Copy::uri))
-            .map(uri -> uri.address() + "/" + uri.database())
+        Stream.concat(
+                config.topology().firstDatabases().stream(),
+                config.servers().stream().map(DatabaseUri::location))
+            .distinct()
             .map(address -> Hashing.farmHashFingerprint64().hashString(address, UTF_8).asLong())
             .toList());
   }

@@ -1,5 +1,9 @@
 package tidemark.node.io.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+
 /**
  * The path of everything that Tidemark keeps in ZooKeeper, below {@code /tidemark}. One that ends
  * with a slash or a hyphen is completed by a name or a number. They are part of the stored format,
@@ -11,6 +15,13 @@ public final class Znodes {
   public static final String CATALOGS = "/catalogs/";
   public static final String QUEUES = "/queues";
   public static final String DIRECTION = "/direction";
+  public static final String REPLAN = "/replan";
+
+  // Changes of the sites and nodes.
+  public static final String TOPOLOGY = "/topology";
+  public static final String TOPOLOGY_OF_GATE = "/topology-of-gate";
+  public static final String TOPOLOGY_PROPOSAL = "/topology-proposal";
+  public static final String TOPOLOGY_ANSWERS = "/topology-answers/";
 
   // Capture's records.
   public static final String ADMISSIONS = "/admissions";
@@ -29,6 +40,7 @@ public final class Znodes {
   public static final String SITE_NODES = "/site-nodes/";
   public static final String SINGLE_SERVERS = "/server-";
   public static final String CUTOFFS = "/cutoffs-";
+  public static final String DECLARED_INDEXES = "/declared-indexes/";
   public static final String PROMOTED = "/promoted-";
 
   // Elections and membership.
@@ -36,6 +48,7 @@ public final class Znodes {
   public static final String LEADERS = "/office/";
   public static final String LIVE_NODES = "/present";
   public static final String CAUGHT_UP_NODES = "/caught-up";
+  public static final String HANDOVERS = "/handovers";
   public static final String DEMOTIONS = "/demotions";
   public static final String RESPONSE_TIMES = "/response-times/";
   public static final String OUTSIDE_THE_QUORUM = "/outside-the-quorum";
@@ -44,4 +57,8 @@ public final class Znodes {
   public static final String PIECES = "/pieces";
 
   private Znodes() {}
+
+  public static String ofSite(String prefix, String site) {
+    return prefix + HexFormat.of().formatHex(site.getBytes(UTF_8));
+  }
 }

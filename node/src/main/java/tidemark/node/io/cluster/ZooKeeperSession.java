@@ -1,24 +1,34 @@
 package tidemark.node.io.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.data.Stat;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ExternalServices;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.ExistingTls;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.embedded.zookeeper.PromptHostProvider;
 
 /** A node's ZooKeeper client. Its {@link ZnodeValues} are under {@code /tidemark}. */
 public final class ZooKeeperSession implements AutoCloseable {
   /** The session timeout for a single node, where no other could take over. */
   public static final int SINGLE_NODE_MILLIS = 20_000;
+
+  private static final int WRITES_AT_ONCE = 32;
 
   /** Nothing depends on the session. This only sets how soon the client leaves a silent server. */
   private static final int FAILOVER_MILLIS = 2_500;
@@ -33,7 +43,19 @@ public final class ZooKeeperSession implements AutoCloseable {
   private final ZnodeValues values;
   private final boolean mayHavePeers;
 
+  private final AtomicReference<CountDownLatch> nextEvent =
+      new AtomicReference<>(new CountDownLatch(1));
+
+  /** One for all who wait, since the client keeps each until its znode changes. */
+  private final Watcher watcher = event -> nextEvent.getAndSet(new CountDownLatch(1)).countDown();
+
   public ZooKeeperSession(Config config) {
+    this(() -> config);
+  }
+
+  /** For a node, which outlasts changes of the servers. */
+  public ZooKeeperSession(Supplier<Config> present) {
+    Config config = present.get();
     config.existing().ifPresent(ExistingTls::secureZooKeeper);
     mayHavePeers = config.membersWith(NodeConfig.Role.COORDINATION).size() != 1;
     client =
@@ -45,7 +67,10 @@ public final class ZooKeeperSession implements AutoCloseable {
                     .map(ExternalServices::folder)
                     .filter(name -> !name.isEmpty())
                     .orElse(null))
-            .zookeeperFactory(PromptHostProvider::connect)
+            .zookeeperFactory(
+                (first, millis, ofSession, mayBeReadOnly) ->
+                    PromptHostProvider.connect(
+                        () -> servers(present.get()), millis, ofSession, mayBeReadOnly))
             .ensembleTracker(false)
             .sessionTimeoutMs(timeoutMillis(config))
             .connectionTimeoutMs(FAILOVER_MILLIS)
@@ -72,6 +97,10 @@ public final class ZooKeeperSession implements AutoCloseable {
     client.blockUntilConnected();
   }
 
+  public boolean awaitConnection(Duration timeout) throws InterruptedException {
+    return client.blockUntilConnected((int) timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   /** The current value, never a stale one from a ZooKeeper server that has fallen behind. */
   public <T> Optional<T> read(String path, Class<T> type) throws Exception {
     return versioned(path, type).map(Versioned::value);
@@ -83,12 +112,18 @@ public final class ZooKeeperSession implements AutoCloseable {
   }
 
   /**
-   * The zxid that created the znode, which tells it from any earlier one at this path; 0 if there
-   * is none. The answer may be stale.
+   * The zxid that last wrote the znode, which tells its value from any earlier one; 0 if there is
+   * none. The answer may be stale. If it is the {@code known} one, it comes only after the timeout,
+   * or once there is reason to ask again.
    */
-  public long creation(String path) throws Exception {
-    Stat stat = client.checkExists().forPath(ROOT + path);
-    return stat == null ? 0 : stat.getCzxid();
+  public long lastWrite(String path, long known, long timeoutMillis) throws Exception {
+    CountDownLatch event = nextEvent.get();
+    Stat stat = client.checkExists().usingWatcher(watcher).forPath(ROOT + path);
+    long written = stat == null ? 0 : stat.getMzxid();
+    if (written == known) {
+      boolean unused = event.await(timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+    return written;
   }
 
   public <T> T await(String path, Class<T> type) throws Exception {
@@ -134,6 +169,13 @@ public final class ZooKeeperSession implements AutoCloseable {
         .orSetData()
         .creatingParentsIfNeeded()
         .forPath(ROOT + path, values.encode(path, value));
+  }
+
+  /** Makes independent writes at the same time, so that they share the servers' flushes. */
+  public static void together(List<Task> writes) throws Exception {
+    try (Scope scope = new Scope()) {
+      scope.runAll("writing znodes", Math.min(writes.size(), WRITES_AT_ONCE), writes);
+    }
   }
 
   public List<String> children(String path) throws Exception {

@@ -40,7 +40,7 @@ public final class DefinitionReplay {
   private static final Comparator<JsonNode> BY_OWNER =
       Comparator.comparingLong(item -> Integer.toUnsignedLong(item.get("owner").asInt()));
 
-  /** As {@code definitions.sql} sorts them, where it matters. Format 5 stored no rank. */
+  /** How {@code definitions.sql} sorts each list whose order matters. Format 5 stored no rank. */
   private static final Map<String, Comparator<JsonNode>> ORDER =
       Map.of(
           "statements",

@@ -105,7 +105,7 @@ public record Definitions(List<Item> items) {
   public record Column(
       int number, String name, String type, boolean notNull, String generated, boolean virtual) {
     public String unquoted() {
-      return SqlText.unquoted(name);
+      return Sql.unquoted(name);
     }
 
     public String plain() {
@@ -322,7 +322,10 @@ public record Definitions(List<Item> items) {
     UNSUPPORTED
   }
 
-  /** It is printed with its table, which may be one of thousands that share the sequence. */
+  /**
+   * A column that uses a sequence. It is printed with its table, which may be one of thousands that
+   * share the sequence.
+   */
   private record SequenceUse(int owner, int sequence, String column, String type) {}
 
   private record Body(

@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tidemark.node.base.postgres.Sql;
 
 /** Finds the names in SQL as PostgreSQL prints it, with only {@code pg_catalog} on the path. */
 public final class SqlText {
@@ -92,13 +93,7 @@ public final class SqlText {
   }
 
   public static List<String> parts(String name) {
-    return PART.matcher(name).results().map(part -> unquoted(part.group())).toList();
-  }
-
-  public static String unquoted(String identifier) {
-    return identifier.startsWith("\"")
-        ? identifier.substring(1, identifier.length() - 1).replace("\"\"", "\"")
-        : identifier;
+    return PART.matcher(name).results().map(part -> Sql.unquoted(part.group())).toList();
   }
 
   /** Replaces each name, whether it is qualified or not. */

@@ -18,7 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -47,6 +49,8 @@ public final class LedgerClient implements AutoCloseable {
   private static final byte[] NO_PASSWORD = {};
   private static final int SAMPLED_BOOKIES = 5;
   private static final int WARM_UP_ENTRIES = 20_000;
+  private static final long OWN_BOOKIE_SECONDS = 10;
+  private static final long SCRATCH_ATTEMPT = 0;
 
   /**
    * Labels a ledger as Tidemark's, with the fencing token of the capture attempt that created it.
@@ -56,16 +60,22 @@ public final class LedgerClient implements AutoCloseable {
   /** Distinguishes replicators that share a BookKeeper cluster, by each one's path in ZooKeeper. */
   private static final String OWNER = "tidemark.owner";
 
-  private final Config config;
+  private final Supplier<Config> present;
   private final byte[] owner;
   private final ZooKeeperSession zooKeeper;
   private final Scope scope = new Scope();
   private final ReadWindow readWindow = new ReadWindow(System::nanoTime);
   private volatile Optional<QueueClient> connected = Optional.empty();
+  private volatile CompletableFuture<Void> ownBookie = CompletableFuture.completedFuture(null);
 
-  public LedgerClient(Config config, ZooKeeperSession zooKeeper) {
-    this.config = config;
-    owner = config.existing().map(ExternalServices::folder).orElse("").getBytes(UTF_8);
+  public LedgerClient(Config fixed, ZooKeeperSession zooKeeper) {
+    this(() -> fixed, zooKeeper);
+  }
+
+  /** For a node, which outlasts changes of the servers. */
+  public LedgerClient(Supplier<Config> present, ZooKeeperSession zooKeeper) {
+    this.present = present;
+    owner = present.get().existing().map(ExternalServices::folder).orElse("").getBytes(UTF_8);
     this.zooKeeper = zooKeeper;
   }
 
@@ -96,8 +106,8 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private Optional<LedgerHandle> create(Map<String, byte[]> label) throws Exception {
-    int acknowledged = QueueClient.ackQuorum(config);
-    for (int nodes = config.queue().replicationFactor(); nodes >= acknowledged; nodes--) {
+    int acknowledged = QueueClient.ackQuorum(present.get());
+    for (int nodes = present.get().queue().replicationFactor(); nodes >= acknowledged; nodes--) {
       try {
         return Optional.of(
             client().createLedger(nodes, nodes, acknowledged, DIGEST, NO_PASSWORD, label));
@@ -116,19 +126,30 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private String name(BookieId node) {
-    return config.membersWith(NodeConfig.Role.QUEUE).stream()
-        .filter(member -> QueueClient.bookieId(config, member).equals(node.toString()))
+    return present.get().membersWith(NodeConfig.Role.QUEUE).stream()
+        .filter(member -> QueueClient.bookieId(present.get(), member).equals(node.toString()))
         .map(NodeConfig::name)
         .findAny()
         .orElse(node.toString());
   }
 
+  /**
+   * Has {@link #fence} wait a while for the bookie that this process is starting, and not fail. The
+   * result is to be run when that listens, or has failed.
+   */
+  public Runnable expectOwnBookie() {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    ownBookie = started.completeOnTimeout(null, OWN_BOOKIE_SECONDS, TimeUnit.SECONDS);
+    return () -> started.complete(null);
+  }
+
   /** Stops the ledger's writer for good, and settles which entry is its last. */
   LedgerHandle fence(long ledger) throws Exception {
+    ownBookie.get();
     try {
       return client().openLedger(ledger, DIGEST, NO_PASSWORD);
     } catch (BKException.BKLedgerRecoveryException e) {
-      if (config.existing().isEmpty() && hasLostItsBookies(ledger)) {
+      if (present.get().existing().isEmpty() && hasLostItsBookies(ledger)) {
         throw new RemovedBookiesException(e);
       }
       // The usual case is a node's own queue role, which listens only once it has read its journal.
@@ -155,6 +176,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private Set<BookieId> listedBookies() {
+    Config config = present.get();
     return config.membersWith(NodeConfig.Role.QUEUE).stream()
         .map(member -> BookieId.parse(QueueClient.bookieId(config, member)))
         .collect(Collectors.toSet());
@@ -162,6 +184,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Those of the cluster file; or, of an existing BookKeeper, a few that take frames. */
   public List<HostAndPort> bookieAddresses() throws Exception {
+    Config config = present.get();
     if (config.existing().isEmpty()) {
       return config.membersWith(NodeConfig.Role.QUEUE).stream()
           .map(it -> HostAndPort.fromString(it.queueAddress()).withDefaultPort(it.queuePort()))
@@ -220,7 +243,7 @@ public final class LedgerClient implements AutoCloseable {
     writers.forEach(writer -> chained.addAll(writer.ledgers()));
     for (Versioned<LedgerMetadata> found : all()) {
       LedgerMetadata ledger = found.getValue();
-      long maker = Long.parseLong(new String(ledger.getCustomMetadata().get(ATTEMPT), UTF_8));
+      long maker = makerOf(ledger);
       if (maker >= attempt || !partition.hasMade(maker)) {
         continue;
       }
@@ -245,6 +268,15 @@ public final class LedgerClient implements AutoCloseable {
       }
     }
     return all;
+  }
+
+  private static long makerOf(LedgerMetadata ledger) {
+    return Long.parseLong(new String(ledger.getCustomMetadata().get(ATTEMPT), UTF_8));
+  }
+
+  /** Whether it is one of {@link #warmUpTakeover}, which has no frames and may be left open. */
+  public static boolean isScratch(LedgerMetadata ledger) {
+    return makerOf(ledger) == SCRATCH_ATTEMPT;
   }
 
   private boolean isOurs(LedgerMetadata ledger) {
@@ -287,9 +319,10 @@ public final class LedgerClient implements AutoCloseable {
   public LedgerRepairAssignment ensembles() throws Exception {
     RegistrationClient register = client().getMetadataClientDriver().getRegistrationClient();
     Set<BookieId> writable = register.getWritableBookies().get().getValue();
-    Set<BookieId> present = new HashSet<>(register.getReadOnlyBookies().get().getValue());
-    present.addAll(writable);
-    return new LedgerRepairAssignment(config.queue().replicationFactor(), present, writable);
+    Set<BookieId> registered = new HashSet<>(register.getReadOnlyBookies().get().getValue());
+    registered.addAll(writable);
+    return new LedgerRepairAssignment(
+        present.get().queue().replicationFactor(), registered, writable);
   }
 
   /**
@@ -326,7 +359,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Whether a read has failed because every bookie of the cluster file denies having the frame. */
   public boolean isOnNoBookie(Exception failure) {
-    return config.existing().isEmpty()
+    return present.get().existing().isEmpty()
         && Retry.unwrap(failure) instanceof LedgerRead.MissingException missing
         && missing.nodes.containsAll(listedBookies());
   }
@@ -336,7 +369,7 @@ public final class LedgerClient implements AutoCloseable {
     return new ProblemException(
         "a frame in queue %d is damaged on the disk".formatted(queue),
         Retry.reason(cause) + ". Nothing was skipped.",
-        config.queue().replicationFactor() == 1 && config.existing().isEmpty()
+        present.get().queue().replicationFactor() == 1 && present.get().existing().isEmpty()
             ? "Stop all nodes and remove their data directories. The queues are then rebuilt from"
                 + " the source, and the replica is kept."
             : "Run \"tidemark resync --all\".");
@@ -364,14 +397,20 @@ public final class LedgerClient implements AutoCloseable {
    * connections are open.
    */
   public void warmUpTakeover(BooleanSupplier hasTime) throws Exception {
-    LedgerHandle written = create(0, false);
+    LedgerHandle written = create(SCRATCH_ATTEMPT, false);
     try {
       written.addEntry(new byte[1]);
-      if (config.tls().isPresent()) {
+      if (present.get().tls().isPresent()) {
         warmUp(written, hasTime);
       }
       try (LedgerHandle fenced = fence(written.getId())) {
         fenced.readEntries(0, 0).nextElement().getEntry();
+      }
+    } catch (BKException.BKLedgerFencedException e) {
+      // A bookie that has restarted takes it for a ledger without a writer.
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof BKException.BKLedgerFencedException)) {
+        throw e;
       }
     } finally {
       release(written);
@@ -403,10 +442,10 @@ public final class LedgerClient implements AutoCloseable {
       synchronized (this) {
         if (connected.isEmpty()) {
           UnpackedLibraries.remove();
-          if (config.existing().isEmpty()) {
+          if (present.get().existing().isEmpty()) {
             zooKeeper.awaitPath("/ledgers/INSTANCEID"); // The first bookie creates this path.
           }
-          connected = Optional.of(scope.own(new QueueClient(config)));
+          connected = Optional.of(scope.own(new QueueClient(present)));
         }
       }
     }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.zookeeper.Op;
@@ -41,13 +42,14 @@ public final class QueueClient implements AutoCloseable {
   private final ScheduledWrites writes;
 
   @SuppressWarnings("deprecation") // There is no other way to give it a ZooKeeper client.
-  QueueClient(Config config) throws Exception {
+  QueueClient(Supplier<Config> present) throws Exception {
+    Config config = present.get();
     metadata = URI.create(metadataUri(config));
     try {
       zooKeeper =
           scope.own(
               new LedgerMetadataZooKeeper(
-                  metadata.getAuthority().replace(';', ','),
+                  () -> URI.create(metadataUri(present.get())).getAuthority().replace(';', ','),
                   ZooKeeperSession.timeoutMillis(config)));
       zooKeeper.connect();
       // Java's own sockets: the native ones can receive into direct buffers only.

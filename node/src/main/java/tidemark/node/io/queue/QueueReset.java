@@ -1,6 +1,7 @@
 package tidemark.node.io.queue;
 
 import java.util.List;
+import tidemark.node.base.task.Task;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
@@ -16,9 +17,12 @@ public final class QueueReset {
     List<String> queues = zooKeeper.children(ClaimedLedgerChain.FOLDER);
     if (!queues.isEmpty()) {
       LedgerChain empty = new LedgerChain(capture.nextEpoch(), List.of(), List.of());
-      for (String queue : queues) {
-        capture.write(ClaimedLedgerChain.FOLDER + "/" + queue, empty);
-      }
+      List<Task> writes =
+          queues.stream()
+              .<Task>map(
+                  queue -> () -> capture.write(ClaimedLedgerChain.FOLDER + "/" + queue, empty))
+              .toList();
+      ZooKeeperSession.together(writes);
     }
   }
 }

@@ -210,7 +210,7 @@ public final class Installation {
           copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
     }
     checkNotAnotherShard(copy);
-    endSessions("application_name ~ '^tidemark (load|apply)' AND pg_has_role(usesysid, 'USAGE')");
+    endWorkers();
     int last = found.map(Stored::attempt).orElse(0);
     Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
     new DemotedRole(session).takeViewsBack();
@@ -348,6 +348,11 @@ public final class Installation {
 
   private void beginAttaching(Stored expected, String setup, long queues) throws SQLException {
     session.execute("BEGIN");
+    attachInTransaction(expected, setup, queues);
+  }
+
+  /** Records the setup. The caller's transaction has to point the channels at its queues. */
+  public void attachInTransaction(Stored expected, String setup, long queues) throws SQLException {
     if (!session.queryBoolean(
         "UPDATE tidemark_data.setup SET attempt = attempt + 1, queues = ?, setup = ? WHERE attempt = ? RETURNING true",
         queues,
@@ -356,6 +361,11 @@ public final class Installation {
       throw takenOver();
     }
     session.execute("DELETE FROM tidemark_data.piece");
+  }
+
+  /** Ends the sessions that write rows. */
+  public void endWorkers() throws SQLException {
+    endSessions("application_name ~ '^tidemark (load|apply)' AND pg_has_role(usesysid, 'USAGE')");
   }
 
   private void endSessions(String condition) throws SQLException {
@@ -377,8 +387,8 @@ public final class Installation {
   }
 
   /**
-   * No channel has taken or passed a commit above this LSN. Empty if one is amid a commit, whose
-   * LSN it does not record.
+   * The LSN above which no channel has taken or passed a commit. Empty if one is amid a commit,
+   * whose LSN it does not record.
    */
   public Optional<Lsn> taken() throws SQLException {
     return session.first(Sql.load(Installation.class, "taken.sql"), row -> new Lsn(row.getLong(1)));

@@ -24,7 +24,7 @@ public final class PromotedCheck {
                 uri + " has been promoted",
                 "The database is no longer a replica, and Tidemark will not write to it again.",
                 "If \"tidemark promote\" did not finish, run it again. Then run \"tidemark"
-                    + " destroy\", or take the site out of the configuration."));
+                    + " destroy\", or take the site out of the configuration with \"tidemark retire\"."));
   }
 
   /**

@@ -2,6 +2,7 @@ package tidemark.node.io.replica;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import tidemark.core.log.QueuesId;
 import tidemark.core.routing.Shard;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
@@ -98,6 +99,13 @@ public final class Replica {
                 + ") FROM tidemark_data.setup, tidemark_data.full_resync",
             queues,
             replicator)) {
+      if (session.queryBoolean(
+          "SELECT id = ? AND queues & ? = ? FROM tidemark_data.setup",
+          replicator,
+          QueuesId.LINEAGE_BITS,
+          QueuesId.lineage(queues))) {
+        throw new SQLException("the copy has gone on to the queues of a replan", "40001");
+      }
       throw new ConfigException(
           "the replica is not the one that these queues were set up for",
           database.uri() + " has been set up or taken over by another Tidemark.",

@@ -51,7 +51,9 @@ public final class SequenceLook {
   private static final String QUICK_DIGEST =
       "SELECT count(*) || '/' || coalesce(sum(xmin::text::int8 # seqrelid::int8), 0) FROM pg_sequence";
 
-  /** It takes four times as long, and does not change with each temporary table's sequence. */
+  /**
+   * The digest without temporary tables' sequences, which come and go. It takes four times as long.
+   */
   private static final String DIGEST =
       QUICK_DIGEST
           + " WHERE NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = seqrelid AND relpersistence = 't')";

@@ -39,7 +39,7 @@ public final class SequenceReader {
     this(source, SequenceReading.NONE);
   }
 
-  /** It goes on from a reading on an earlier session. */
+  /** A reader that goes on from a reading on an earlier session. */
   SequenceReader(Session source, SequenceReading latest) {
     this.source = source;
     this.latest = latest;

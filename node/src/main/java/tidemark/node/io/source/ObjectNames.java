@@ -2,6 +2,7 @@ package tidemark.node.io.source;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,11 @@ final class ObjectNames {
   /** Compares the names that the catalog's tables can print with the catalog's digests of them. */
   static SchemaChange.NamesCompared compare(Session session, Catalog catalog) throws SQLException {
     return compare(session, catalog.printedKinds(), catalog.source().names());
+  }
+
+  /** The digests of all kinds, for a catalog that is not known yet. */
+  static Map<ObjectKind, NameDigest> all(Session session) throws SQLException {
+    return compare(session, EnumSet.allOf(ObjectKind.class), Map.of()).present();
   }
 
   /** The digests that the catalog lacks for a table that is about to be resynced. */

@@ -36,7 +36,11 @@ import tidemark.node.io.source.objects.SourceObjects;
 
 /** The tables as an {@link ExportedSnapshot} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
-  static final String STAMP = Sql.load(PostgresSnapshot.class, "storage-stamp.sql");
+  static final String STAMP = stampOf("?::oid");
+
+  private static final String STAMPS =
+      "SELECT (\n%s) FROM unnest(?::text[]) WITH ORDINALITY given(id, n) ORDER BY n"
+          .formatted(stampOf("given.id::oid"));
 
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
@@ -83,9 +87,7 @@ final class PostgresSnapshot implements Source.Snapshot {
                     export.lsn(),
                     session.number("SELECT (extract(epoch FROM now()) * 1e6)::int8")));
     fingerprint = DefinitionReader.fingerprintIn(session);
-    for (Table table : catalog.tables()) {
-      storage.put(table.id(), storage(session, table));
-    }
+    readStorage(session, catalog.tables());
     end(session);
     synchronized (present) {
       grantReading();
@@ -93,7 +95,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   /** The catalog as the session's transaction sees it. */
-  static Catalog describe(Session session, String installation) throws SQLException {
+  private static Catalog describe(Session session, String installation) throws SQLException {
     // Read-only, so that tables are selected by their names in the snapshot; see is-selected.sql.
     session.execute("SAVEPOINT describing; SET TRANSACTION READ ONLY");
     Catalog described =
@@ -178,9 +180,17 @@ final class PostgresSnapshot implements Source.Snapshot {
     }
   }
 
-  private Storage storage(Session session, Table table) throws SQLException {
-    String oid = table.oid();
-    return new Storage(PageRanges.of(session, oid), session.text(STAMP, oid));
+  private static String stampOf(String oid) {
+    return Sql.template(PostgresSnapshot.class, "storage-stamp.sql", Map.of("table", oid));
+  }
+
+  private void readStorage(Session session, List<Table> tables) throws SQLException {
+    List<String> oids = tables.stream().map(Table::oid).toList();
+    List<PageRanges> pages = PageRanges.ofAll(session, oids);
+    List<String> stamps = session.texts(STAMPS, (Object) oids.toArray(String[]::new));
+    for (int i = 0; i < tables.size(); i++) {
+      storage.put(tables.get(i).id(), new Storage(pages.get(i), stamps.get(i)));
+    }
   }
 
   @Override

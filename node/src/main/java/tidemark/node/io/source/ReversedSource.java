@@ -3,18 +3,30 @@ package tidemark.node.io.source;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidemark.core.Problem;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.SpareConnections;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceRemoval;
+import tidemark.node.io.source.objects.WalReaders;
 
 /**
  * Makes a site that is being promoted a source, in the moment before it takes writes.
@@ -24,12 +36,52 @@ import tidemark.node.io.source.objects.SourceObjects;
  * command is killed before that, no slot is left to retain WAL.
  */
 public final class ReversedSource {
-  /** Where the reversed stream begins. */
-  public record Start(Source.Slot slot, TimedLsn at, Catalog catalog) {}
+  private static final int MOST_SESSIONS = 16;
+
+  /** With fewer, a further session costs more than it saves. */
+  private static final int TABLES_PER_SESSION = 40;
+
+  /** Read-only, so that tables are selected by their names in the snapshot. */
+  private static final String IN_ONE_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  /** Where the reversed stream begins, and what the database had there. */
+  public record Start(
+      Source.Slot slot,
+      TimedLsn at,
+      List<SchemaChange.Ddl> shares,
+      Map<ObjectKind, NameDigest> names) {
+    /** This takes a while, and needs no database. So it can wait until writes are open. */
+    public Catalog catalog() {
+      Catalog described = joined().applyTo(Catalog.EMPTY).catalog();
+      Map<ObjectKind, NameDigest> printed = new TreeMap<>(names);
+      printed.keySet().retainAll(described.printedKinds());
+      return new SchemaChange.NamesCompared(described.source().names(), List.of(), printed)
+          .applyTo(described)
+          .catalog();
+    }
+
+    /** Each share lists a type after those that it is made of, and so does the result. */
+    private SchemaChange.Ddl joined() {
+      SchemaChange.Ddl first = shares.get(0);
+      return new SchemaChange.Ddl(
+          first.origin(),
+          first.command(),
+          first.snapshot(),
+          shares.stream().flatMap(share -> share.relations().stream()).toList(),
+          shares.stream().flatMap(share -> share.types().stream()).distinct().toList(),
+          first.alteredTypes(),
+          first.schemas(),
+          first.dropped(),
+          first.droppedTypes(),
+          first.droppedSchemas(),
+          first.tokens(),
+          first.accepted());
+    }
+  }
 
   private final Scope scope;
+  private final DatabaseUri uri;
   private final Database database;
-
   private final String name;
   private final String temporary;
 
@@ -40,7 +92,7 @@ public final class ReversedSource {
 
   public ReversedSource(Scope scope, DatabaseUri uri, Session holder, String name) {
     this.scope = scope;
-
+    this.uri = uri;
     this.name = name;
     database = Database.source(uri);
     this.holder = holder;
@@ -51,7 +103,10 @@ public final class ReversedSource {
   public static List<Problem> obstacles(Session session) throws SQLException {
     List<Problem> problems =
         new ArrayList<>(
-            session.problems(Sql.load(PostgresSource.class, "check-server.sql"), false));
+            session.problems(
+                Sql.load(PostgresSource.class, "check-server.sql"),
+                false,
+                WalReaders.freeWalsenders(session)));
     problems.addAll(session.problems(PostgresSource.CHECK_READING));
     return problems;
   }
@@ -86,22 +141,50 @@ public final class ReversedSource {
     }
   }
 
-  /** For as long as no replicated table takes writes, this may be repeated. */
-  public Start start(Session session, TableSelection selection, DatabaseUri replica)
+  /**
+   * For as long as no replicated table takes writes, this may be repeated. It takes up to so many
+   * further sessions.
+   */
+  public Start start(Session session, TableSelection selection, DatabaseUri replica, int sessions)
       throws Exception {
     dropSlot(session);
     SourceObjects.installWhileClosed(session, name, selection, replica);
-    AtomicReference<Catalog> catalog = new AtomicReference<>();
-    scope.runAll(
-        "reversing",
-        2,
-        List.of(
-            this::makeSlot,
-            () -> {
-              session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
-              catalog.set(PostgresSnapshot.describe(session, name));
-              session.execute("COMMIT");
-            }));
+    long tables =
+        session.number(
+            "SELECT count(*) FROM pg_class WHERE relkind = 'r' AND oid >= 16384 AND relnamespace <> 'tidemark_data'::regnamespace");
+    int count =
+        SpareConnections.upTo(
+            Math.min(Math.min(sessions, MOST_SESSIONS), tables / TABLES_PER_SESSION), session);
+    Session[] helpers = new Session[count];
+    List<Integer> relations = new ArrayList<>();
+    SchemaChange.Ddl[] shares = new SchemaChange.Ddl[count];
+    Map<ObjectKind, NameDigest> names = new TreeMap<>();
+    try (Scope helping = scope.own(new Scope())) {
+      sideBySide(
+          count,
+          share ->
+              () -> {
+                helpers[share] = Database.replica(uri).open(helping, "setup");
+                SourceObjects.publishShare(helpers[share], name, share, count);
+              },
+          () -> relations.addAll(new SourceCatalog(name).replicated(session)));
+      session.execute(IN_ONE_SNAPSHOT);
+      String snapshot = session.text("SELECT pg_export_snapshot()");
+      sideBySide(
+          count,
+          share ->
+              () ->
+                  shares[share] =
+                      describe(
+                          helpers[share],
+                          snapshot,
+                          relations.subList(
+                              relations.size() * share / count,
+                              relations.size() * (share + 1) / count)),
+          this::makeSlot,
+          () -> names.putAll(ObjectNames.all(session)));
+      session.execute("COMMIT");
+    }
     TimedLsn at =
         session
             .first(
@@ -110,12 +193,33 @@ public final class ReversedSource {
                 Session::timedLsn,
                 name)
             .orElseThrow();
-    return new Start(new Source.Slot(PostgresSource.system(session), name), at, catalog.get());
+    return new Start(
+        new Source.Slot(PostgresSource.system(session), name), at, List.of(shares), names);
+  }
+
+  private void sideBySide(int shares, IntFunction<Task> each, Task... others) throws Exception {
+    List<Task> tasks =
+        Stream.concat(Stream.of(others), IntStream.range(0, shares).mapToObj(each)).toList();
+    scope.runAll("reversing", tasks.size(), tasks);
+  }
+
+  private SchemaChange.Ddl describe(Session session, String snapshot, List<Integer> relations)
+      throws SQLException {
+    session.execute(IN_ONE_SNAPSHOT + "; SET TRANSACTION SNAPSHOT " + Sql.literal(snapshot));
+    SchemaChange.Ddl described =
+        new SourceCatalog(name)
+            .describe(
+                SourceObjects.guarded(session, name),
+                SchemaChange.Origin.FIRST_SNAPSHOT,
+                relations,
+                List.of());
+    session.execute("COMMIT");
+    return described;
   }
 
   /** Removes the slot and all else that {@link #start} has made. */
   public void remove(Session session) throws SQLException {
-    SourceObjects.remove(session, name);
+    SourceRemoval.remove(session, name);
   }
 
   private void dropSlot(Session session) throws SQLException {

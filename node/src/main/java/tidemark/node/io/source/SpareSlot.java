@@ -11,6 +11,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.WalReaders;
 
 /**
  * A temporary copy of the slot, from which the slot is made again if something drops it. While no
@@ -110,12 +111,12 @@ public final class SpareSlot {
   private Duration update() {
     try {
       Session holder = session.isPresent() ? session.get() : connect();
-      String name = SourceObjects.sparePrefix(slot) + holder.backendPid();
+      String name = WalReaders.sparePrefix(slot) + holder.backendPid();
       isCopied = isCopied || holder.queryBoolean(COPY, name, slot);
       restoreIfAllowed(holder);
       long began = System.nanoTime();
       holder.call(FOLLOW, name, slot);
-      return SlotAdvancePace.pauseAfter(Duration.ofNanos(System.nanoTime() - began));
+      return SlotAdvancePace.pauseAfter(Duration.ofNanos(System.nanoTime() - began), false);
     } catch (SQLException e) {
       LOG.debug("there is no spare copy of the slot: {}", Database.firstLine(e));
       connection.close();
@@ -137,7 +138,7 @@ public final class SpareSlot {
   /** Makes the slot again if it is gone, and has a copy. Returns whether it did. */
   static boolean restore(Session session, String slot) throws SQLException {
     Optional<String> spare =
-        session.texts(TO_RESTORE_FROM, SourceObjects.sparePrefix(slot), slot).stream().findFirst();
+        session.texts(TO_RESTORE_FROM, WalReaders.sparePrefix(slot), slot).stream().findFirst();
     if (spare.isEmpty() || !SourceObjects.isIntact(session, slot)) {
       return false;
     }

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
 import tidemark.core.apply.LockPool;
 import tidemark.core.capture.Admissions;
 import tidemark.core.controller.Assignment;
@@ -21,6 +23,8 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
@@ -28,6 +32,7 @@ import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.ReceiptCheck;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
@@ -44,19 +49,29 @@ import tidemark.node.role.apply.write.ReplicaBackends;
  */
 final class ApplyAssignment implements AutoCloseable {
   private static final long WATCH_MILLIS = 200;
+  private static final long PUSHED_BYTES = Runtime.getRuntime().maxMemory() / 12;
 
   /** What all assignments of a node share; {@code progressed} wakes the node's link to the gate. */
   record Resources(
-      Config config,
+      LiveConfig live,
       Setup setup,
       Supplier<Admissions> admissions,
       LedgerClient ledgers,
-      Signal progressed) {}
+      Signal progressed) {
+    Config config() {
+      return live.get();
+    }
+  }
 
   private final Resources resources;
   private final Scope scope = new Scope();
   private volatile Optional<SchedulerDriver> scheduler = Optional.empty();
   private volatile AssignmentLimit latest;
+
+  /**
+   * The configuration when the connections were opened. A change of other sites leaves them open.
+   */
+  private volatile Config begunWith;
 
   /**
    * Caps the gate's in-step limit until the gate is known to have noticed the server as it is now.
@@ -68,13 +83,19 @@ final class ApplyAssignment implements AutoCloseable {
   ApplyAssignment(Scope parent, Resources resources, AssignmentLimit first) {
     this.resources = resources;
     latest = first;
+    begunWith = resources.config();
     scope.spawn(
-        "shift",
+        "apply assignment",
         () -> {
-          try {
-            new Retry("applying to " + first.assignment().copy()).run(this::work);
-          } catch (ConfigException e) {
-            parent.fail(e);
+          while (!parent.hasEnded()) {
+            try {
+              new Retry("applying to " + first.assignment().copy()).run(this::work);
+            } catch (ConfigException e) {
+              // What ends the node for its only site need not, once there is another.
+              if (begunWith.sites().equals(resources.config().sites())) {
+                parent.fail(e);
+              }
+            }
           }
         });
   }
@@ -102,7 +123,11 @@ final class ApplyAssignment implements AutoCloseable {
 
   private void work(Scope run) throws IOException, SQLException, InterruptedException {
     Assignment placement = latest.assignment();
-    Copy copy = resources.config().copy(placement.copy());
+    Function<Config, Optional<Site>> site = config -> config.siteOf(placement.copy());
+    // The gate takes a reload up a moment before or after this node.
+    resources.live().await(now -> now.topology().version() == 0 || site.apply(now).isPresent());
+    begunWith = resources.live().inForceFor(run, site);
+    Copy copy = begunWith.copy(placement.copy());
     Replica replica =
         new Replica(resources.config(), copy, resources.setup().id(), resources.setup().queues());
     MovedRowFetcher movedRows =
@@ -118,12 +143,19 @@ final class ApplyAssignment implements AutoCloseable {
     ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
     backends.endZombies(placement.epoch());
     // Queues that were restored with the source may fit the cursors of some of its channels.
-    new KeptSiteCheck(resources.config(), resources.admissions().get(), resources.setup())
-        .check(run, copy, backends.installation());
+    Admissions admissions = resources.admissions().get();
+    try {
+      new KeptSiteCheck(resources.config(), admissions, resources.setup())
+          .check(run, copy, backends.installation());
+    } catch (ProblemException e) {
+      StoredAdmissions.requireLatest(admissions, resources.ledgers().coordinator());
+      throw e;
+    }
     new ReceiptCheck(resources.config(), resources.setup())
         .awaitReturn(resources.admissions(), copy, backends.installation());
     TimedLsn found = backends.consistent();
-    long cacheBytes = Scheduler.batchBytes(placement.channels().size()) / 2;
+    long cacheBytes =
+        Scheduler.cacheBytes(placement.channels().size(), PUSHED_BYTES / begunWith.copies().size());
     List<AssignedChannel> channels =
         placement.channels().stream()
             .map(
@@ -142,8 +174,11 @@ final class ApplyAssignment implements AutoCloseable {
       scheduler = Optional.of(fresh);
       setCeiling(resources.config().apply().skew().limit(found));
     }
-    new FramePushLinks(resources.setup().queues(), channels, fresh::framesPushed)
-        .keep(run, resources.config());
+    FramePushLinks pushes =
+        new FramePushLinks(resources.setup().queues(), channels, fresh::framesPushed);
+    resources
+        .live()
+        .keepRunning(run, now -> now.membersWith(NodeConfig.Role.CAPTURE), pushes::keep);
     List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
     RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
     LockPool locks = backends.newLockPool(channels.size());
@@ -151,7 +186,7 @@ final class ApplyAssignment implements AutoCloseable {
     for (int i = 0; i < placement.connections(); i++) {
       int number = i;
       run.spawn(
-          "lane-" + i,
+          "apply-" + i,
           () -> {
             LargeItemPermit largeItem = new LargeItemPermit(largeItems);
             ApplyConnection applyConnection =

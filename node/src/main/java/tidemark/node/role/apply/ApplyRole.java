@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import tidemark.core.controller.AssignmentLimit;
-import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
@@ -13,6 +12,7 @@ import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.io.cluster.GateLinks;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.NodeLink;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -26,7 +26,7 @@ public final class ApplyRole {
   /** Without a gate for this long, the channels have probably gone to another node. */
   private static final Duration ORPHANED = Duration.ofSeconds(5);
 
-  private final Config config;
+  private final LiveConfig config;
   private final NodeConfig self;
   private final ZooKeeperSession zooKeeper;
   private final LedgerClient ledgers;
@@ -34,7 +34,7 @@ public final class ApplyRole {
   private volatile long lastLimitNanos = System.nanoTime();
 
   public ApplyRole(
-      Config config, NodeConfig self, ZooKeeperSession zooKeeper, LedgerClient ledgers) {
+      LiveConfig config, NodeConfig self, ZooKeeperSession zooKeeper, LedgerClient ledgers) {
     this.config = config;
     this.self = self;
     this.zooKeeper = zooKeeper;
@@ -82,7 +82,8 @@ public final class ApplyRole {
   private void followApplyLimits(
       Scope role, Scope scope, NodeLink link, ApplyAssignment.Resources resources)
       throws IOException {
-    scope.spawn("reaches", () -> link.keepSending(resources.progressed(), this::progressReport));
+    scope.spawn(
+        "reporting progress", () -> link.keepSending(resources.progressed(), this::progressReport));
     while (true) {
       if (link.receive(Message.class) instanceof Message.ApplyLimits applyLimits) {
         lastLimitNanos = System.nanoTime();
@@ -105,7 +106,7 @@ public final class ApplyRole {
       if (all.stream().map(AssignmentLimit::assignment).noneMatch(old::works)) {
         assignments.remove(old);
         // Ending an assignment can be slow if its copy is slow to respond.
-        role.spawn("ending a shift", old::close);
+        role.spawn("ending an assignment", old::close);
       }
     }
     for (AssignmentLimit limit : all) {

@@ -23,6 +23,9 @@ final class FramePushLinks {
   private static final Logger LOG = LoggerFactory.getLogger(FramePushLinks.class);
   private static final long PAUSE_MILLIS = 500;
 
+  /** How soon a channel that has caught up asks for frames again. */
+  private static final long BEHIND_MILLIS = 25;
+
   private final long queues;
   private final Map<Integer, AssignedChannel> channels;
   private final Runnable pushed;
@@ -50,14 +53,15 @@ final class FramePushLinks {
     for (; ; Thread.sleep(PAUSE_MILLIS)) {
       Set<AssignedChannel> fed = ConcurrentHashMap.newKeySet();
       try (Scope scope = new Scope()) {
-        scope.runInterruptibly("feed", () -> listen(scope, config, capture, fed));
+        scope.runInterruptibly("receiving frames", () -> listen(scope, config, capture, fed));
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
         LOG.debug("no pushed frames from {}", capture.name(), e);
+      } finally {
+        // The queues may come back from an old disk, and then have other frames at these indexes.
+        fed.forEach(channel -> channel.frameCache.clear());
       }
-      // The queues may come back from an old disk, and then have other frames at these indexes.
-      fed.forEach(channel -> channel.frameCache.clear());
     }
   }
 
@@ -66,7 +70,7 @@ final class FramePushLinks {
     NodeLink link = NodeLink.connect(scope, config, capture);
     link.send(new Message.PushHello(queues));
     link.expectRegularly(false);
-    scope.spawn("wanted", () -> keepAsking(link));
+    scope.spawn("asking for frames", () -> keepAsking(link));
     while (true) {
       for (Frame frame : link.receive(Message.PushedFrames.class).frames()) {
         AssignedChannel channel = channels.get(frame.queue());
@@ -79,13 +83,15 @@ final class FramePushLinks {
 
   /** A channel that is far behind would have no room for the newest frames. */
   private void keepAsking(NodeLink link) throws IOException, InterruptedException {
-    for (; ; Thread.sleep(Message.PushedFrames.REPEAT.toMillis())) {
-      link.send(
-          new Message.WantedChannels(
-              channels.values().stream()
-                  .filter(AssignedChannel::isNearEnd)
-                  .map(each -> each.id)
-                  .toList()));
+    while (true) {
+      List<Integer> wanted =
+          channels.values().stream()
+              .filter(AssignedChannel::isNearEnd)
+              .map(each -> each.id)
+              .toList();
+      link.send(new Message.WantedChannels(wanted));
+      Thread.sleep(
+          wanted.size() < channels.size() ? BEHIND_MILLIS : Message.PushedFrames.REPEAT.toMillis());
     }
   }
 }

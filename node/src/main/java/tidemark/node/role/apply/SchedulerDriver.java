@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import tidemark.core.apply.PendingChange;
 import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
@@ -39,6 +41,7 @@ final class SchedulerDriver {
   private final Signal progressed;
   private final List<BlockingQueue<Turn<AssignedChannel>>> mailboxes = new ArrayList<>();
   private final Map<TentativeBatch, Signal> awaitingGate = new ConcurrentHashMap<>();
+  private final Set<Signal> awaitingChange = ConcurrentHashMap.newKeySet();
   private final Signal timer = new Signal();
   private volatile long timerDueNanos = System.nanoTime();
   private int tables;
@@ -89,6 +92,27 @@ final class SchedulerDriver {
             cleared.raise();
           }
         });
+  }
+
+  /** The change has begun, or has ended. */
+  void changeMoved(PendingChange change) {
+    if (change.isOpen()) {
+      handle(() -> scheduler.changeBegan(change, System.nanoTime()));
+    }
+    awaitingChange.forEach(Signal::raise);
+  }
+
+  /** Returns when the change has ended, or at that time. */
+  void awaitEnd(PendingChange change, long untilNanos) throws InterruptedException {
+    Signal ended = new Signal();
+    awaitingChange.add(ended);
+    try {
+      if (change.isOpen()) {
+        ended.await(untilNanos - System.nanoTime());
+      }
+    } finally {
+      awaitingChange.remove(ended);
+    }
   }
 
   void framesPushed() {

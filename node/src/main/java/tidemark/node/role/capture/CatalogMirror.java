@@ -35,6 +35,7 @@ final class CatalogMirror {
 
   private final CatalogFolder folder;
   private volatile boolean leading;
+  private volatile boolean current;
 
   CatalogMirror(CatalogFolder folder, NodeLinkServer linkServer) {
     this.folder = folder;
@@ -60,11 +61,17 @@ final class CatalogMirror {
               } catch (IOException | RuntimeException e) {
                 LOG.debug("no stored catalogs from {}", rival.name(), e);
               } finally {
+                current = false;
                 spare.release(call);
               }
             }
           }
         });
+  }
+
+  /** Whether this spare has just had all of a leader's catalogs, and those are not none. */
+  boolean isCurrent() {
+    return current;
   }
 
   private void send(NodeLink link) throws IOException, InterruptedException {
@@ -106,6 +113,7 @@ final class CatalogMirror {
     while (true) {
       Message.CatalogsPiece piece = link.receive(Message.CatalogsPiece.class);
       folder.delete(Sets.difference(folder.logs(), Set.copyOf(piece.logs())));
+      current = piece.bytes().length == 0 && !piece.logs().isEmpty();
       if (piece.bytes().length > 0 && piece.offset() == 0) {
         Files.write(folder.newFileOf(piece.log()), piece.bytes());
       } else if (piece.bytes().length > 0) {

@@ -56,7 +56,7 @@ final class FramePush {
     scope.own(() -> listeners.remove(listener));
     link.expectRegularly(false);
     scope.spawn(
-        "feed",
+        "pushing frames",
         () -> {
           while (true) {
             link.send(listener.take());

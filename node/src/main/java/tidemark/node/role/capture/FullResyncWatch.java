@@ -14,6 +14,7 @@ import tidemark.node.bootstrap.setup.FullResync;
 import tidemark.node.bootstrap.setup.FullResyncRequest;
 import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**
@@ -26,7 +27,7 @@ final class FullResyncWatch {
   /** The queues may be beyond repair, and a resync is the remedy for that too. */
   private static final int POLLS_FOR_THE_QUEUES = 20;
 
-  private final Config config;
+  private final LiveConfig config;
   private final Supplier<TableSelection> selection;
   private final ZooKeeperSession zooKeeper;
   private final Leadership leadership;
@@ -34,7 +35,7 @@ final class FullResyncWatch {
   private int polls;
 
   FullResyncWatch(
-      Config config,
+      LiveConfig config,
       Supplier<TableSelection> selection,
       ZooKeeperSession zooKeeper,
       Leadership leadership) {
@@ -50,22 +51,25 @@ final class FullResyncWatch {
   }
 
   void start(Scope term) {
-    if (config.source() instanceof DatabaseUri) {
-      term.spawnQuietlyWithRetry("resyncing all tables", this::watch);
+    if (config.get().source() instanceof DatabaseUri) {
+      config.keepRunning(
+          term,
+          Config::replica,
+          (scope, now) -> scope.spawnQuietlyWithRetry("resyncing all tables", this::watch));
     }
   }
 
   private void watch(Scope scope) throws Exception {
     Session first =
-        Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
-    new FullResync(config).discardOutdatedSetup(first, zooKeeper, leadership);
+        Database.replica(config.get().replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
+    new FullResync(config.get()).discardOutdatedSetup(first, zooKeeper, leadership);
     for (; ; Thread.sleep(POLL_MILLIS)) {
       boolean awaitsQueues = latest.isEmpty() && polls++ < POLLS_FOR_THE_QUEUES;
       // Not while paused: a pause guarantees readers one fixed LSN until it ends.
       if (FullResyncRequest.on(first).isPresent()
           && StoredPause.read(zooKeeper).isEmpty()
-          && (!awaitsQueues || new FullResync(config).isSourceAdmitted(zooKeeper))) {
-        new FullResync(config.withSelection(selection.get()))
+          && (!awaitsQueues || new FullResync(config.get()).isSourceAdmitted(zooKeeper))) {
+        new FullResync(config.get().withSelection(selection.get()))
             .discardSetup(first, queued(), zooKeeper, leadership);
       }
     }

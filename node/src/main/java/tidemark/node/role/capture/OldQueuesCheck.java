@@ -21,6 +21,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.ClusterBootstrap;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
@@ -36,12 +37,12 @@ final class OldQueuesCheck {
   private static final long POLL_MILLIS = 1000;
   private static final long STANDSTILL_MILLIS = 10_000;
 
-  private final Config config;
+  private final LiveConfig config;
   private final Setup setup;
   private final Source source;
   private final QueueReplacement replacement;
 
-  OldQueuesCheck(Config config, Setup setup, Source source, QueueReplacement replacement) {
+  OldQueuesCheck(LiveConfig config, Setup setup, Source source, QueueReplacement replacement) {
     this.config = config;
     this.setup = setup;
     this.source = source;
@@ -50,19 +51,25 @@ final class OldQueuesCheck {
 
   /** To be called before the attempt reports, since the replica may then take its frames. */
   void start(Scope scope, CaptureAttempt attempt) throws Exception {
-    if (config.queue().replicationFactor() == 1 && config.copies().size() == 1) {
+    if (config.get().queue().replicationFactor() == 1 && config.get().copies().size() == 1) {
       try {
-        if (hasTakenLostFrames(scope, attempt, config.replica())) {
+        if (hasTakenLostFrames(scope, attempt, config.get().replica())) {
           replaceQueues();
         }
       } catch (SQLException | ExecutionException e) {
         // Capture may go on filling the queues while the replica is unreachable.
       }
     }
-    for (Copy copy : config.copies()) {
-      scope.spawn(
-          "checking the cursors of " + copy.name(), () -> watchCursors(scope, attempt, copy.uri()));
-    }
+    config.keepRunning(
+        scope,
+        Config::copies,
+        (own, now) -> {
+          for (Copy copy : now.copies()) {
+            own.spawn(
+                "checking the cursors of " + copy.name(),
+                () -> watchCursors(own, attempt, copy.uri()));
+          }
+        });
   }
 
   /** Again whenever the copies stand still, since a worker may have lost frames in its memory. */
@@ -124,7 +131,7 @@ final class OldQueuesCheck {
   private void checkReplaceable(Scope parent) throws IOException, SQLException {
     try (Scope scope = parent.own(new Scope())) {
       source.released(scope, setup.slot());
-      for (Copy copy : ClusterBootstrap.firstCopies(config)) {
+      for (Copy copy : ClusterBootstrap.firstCopies(config.get())) {
         open(scope, copy.uri());
       }
     }
@@ -152,7 +159,7 @@ final class OldQueuesCheck {
 
   /** A slot that someone else may have moved beyond the replica is left to the operator. */
   private boolean hasMovedSlot(Scope scope, Lsn released) throws SQLException, IOException {
-    Installation replica = open(scope, config.replica());
+    Installation replica = open(scope, config.get().replica());
     if (Setup.on(replica)
         .filter(found -> found.id().equals(setup.id()) && found.slot().equals(setup.slot()))
         .isEmpty()) {

@@ -25,6 +25,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.ReceiptCheck;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.replica.Installation;
 
 /**
@@ -62,41 +63,57 @@ final class ReceiptKeeper {
     NONE
   }
 
-  private final Config config;
-  private final ReceiptCheck check;
-  private final String replicator;
+  private final LiveConfig config;
+  private final Setup setup;
   private final Supplier<TimedLsn> gate;
   private final Store store;
   private final TimedLsn recorded;
   private final RecentCommits recent;
 
-  /** By copy: how far it is known to share the history. {@code MAX} while it has a receipt. */
+  /**
+   * By the copy's location: how far it is known to share the history. {@code MAX} while it has a
+   * receipt.
+   */
   private final Map<String, TimedLsn> shared = new ConcurrentHashMap<>();
 
   private volatile Optional<Accepted> accepted = Optional.empty();
 
   /** {@code recorded} is what {@link #shared} was when an earlier attempt last recorded it. */
   ReceiptKeeper(
-      Config config, Setup setup, TimedLsn recorded, Supplier<TimedLsn> gate, Store store) {
+      LiveConfig config, Setup setup, TimedLsn recorded, Supplier<TimedLsn> gate, Store store) {
     this.config = config;
     this.recorded = recorded;
     this.gate = gate;
     this.store = store;
-    check = new ReceiptCheck(config, setup);
-    replicator = setup.id();
-    recent = new RecentCommits(copies().isEmpty() ? 1 : RECENT_COMMITS);
+    this.setup = setup;
+    List<Copy> copies = copies(config.get());
+    recent = new RecentCommits(copies.isEmpty() ? 1 : RECENT_COMMITS);
     recent.add(recorded);
-    copies().forEach(copy -> shared.put(copy.name(), TimedLsn.ZERO));
+    copies.forEach(copy -> shared.put(copy.uri().location(), TimedLsn.ZERO));
   }
 
   /** A generator cannot be restored. */
-  private List<Copy> copies() {
+  private static List<Copy> copies(Config config) {
     return config.source() instanceof DatabaseUri ? config.copies() : List.of();
   }
 
+  private ReceiptCheck check() {
+    return new ReceiptCheck(config.get(), setup);
+  }
+
   void start(Scope attempt) {
-    for (Copy copy : copies()) {
-      attempt.spawnWithRetry(
+    config.keepRunning(
+        attempt, ReceiptKeeper::copies, (scope, now) -> watchAll(scope, copies(now)));
+  }
+
+  /** A copy that has been added holds the slot from where the others do. */
+  private void watchAll(Scope parent, List<Copy> copies) {
+    TimedLsn reached = shared();
+    List<String> locations = copies.stream().map(copy -> copy.uri().location()).toList();
+    locations.forEach(location -> shared.putIfAbsent(location, reached));
+    shared.keySet().retainAll(locations);
+    for (Copy copy : copies) {
+      parent.spawnWithRetry(
           new Retry("keeping the receipt of " + copy.name()), scope -> watch(scope, copy));
     }
   }
@@ -142,9 +159,9 @@ final class ReceiptKeeper {
   private boolean review(Copy copy, Optional<Session> session) throws Exception {
     Optional<Accepted> known = accepted;
     Optional<Receipts.Stored> stored =
-        known.flatMap(it -> check.storedFor(copy, it.admissions().receipts()));
+        known.flatMap(it -> check().storedFor(copy, it.admissions().receipts()));
     TimedLsn before = gate.get();
-    TimedLsn held = shared.get(copy.name());
+    TimedLsn held = shared.get(copy.uri().location());
     if (stored.isEmpty() && held.equals(before) && session.isPresent()) {
       return true;
     }
@@ -159,12 +176,12 @@ final class ReceiptKeeper {
       isUsable = false;
     }
     if (answer == Answer.OURS || (answer == Answer.EMPTY && stored.isEmpty())) {
-      shared.put(copy.name(), before);
+      shared.put(copy.uri().location(), before);
       if (stored.isPresent()) {
         change(receipts -> receipts.without(stored.get()));
       }
     } else if (stored.isPresent()) {
-      shared.put(copy.name(), TimedLsn.MAX);
+      shared.put(copy.uri().location(), TimedLsn.MAX);
     } else if (known.isPresent()) {
       issue(copy, since, known.get().readAtMost());
     }
@@ -185,14 +202,14 @@ final class ReceiptKeeper {
       Optional<Accepted> known,
       TimedLsn before)
       throws SQLException {
-    Optional<TimedLsn> published = check.published(session);
+    Optional<TimedLsn> published = check().published(session);
     if (published.isEmpty()) {
       boolean isBeingFilled =
           stored.isPresent()
               && session.hasRelation("tidemark_data.setup")
               && session.queryBoolean(
                   "SELECT true FROM tidemark_data.setup WHERE id = ? AND setup IS NULL",
-                  replicator);
+                  setup.id());
       return isBeingFilled ? Answer.OURS : Answer.EMPTY;
     }
     Receipt byTime = new Receipt(since, recent.around(published.get().lsn()));
@@ -201,7 +218,7 @@ final class ReceiptKeeper {
         || new Receipt(since, List.of(before)).vouchesFor(published.get())) {
       return Answer.OURS;
     }
-    Receipt.Holdings holdings = check.holdings(copy, session, published.get());
+    Receipt.Holdings holdings = check().holdings(copy, session, published.get());
     boolean isOurs =
         new Receipt(since, recent.around(holdings.applied().lsn())).vouchesFor(holdings)
             || stored.filter(it -> it.receipt().vouchesFor(holdings)).isPresent()
@@ -218,7 +235,7 @@ final class ReceiptKeeper {
       change(
           receipts ->
               receipts.with(copy.name(), copy.uri().location(), new Receipt(since, commits)));
-      shared.put(copy.name(), TimedLsn.MAX);
+      shared.put(copy.uri().location(), TimedLsn.MAX);
       LOG.info("copy {} has a receipt for {} and {} commits", copy.name(), since, commits.size());
     }
   }

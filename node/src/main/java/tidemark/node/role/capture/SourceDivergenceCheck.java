@@ -13,7 +13,6 @@ import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
-import tidemark.node.base.config.Config;
 import tidemark.node.base.postgres.AcceptedHistory;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
@@ -26,6 +25,7 @@ import tidemark.node.bootstrap.setup.StoredAdmissions;
 import tidemark.node.bootstrap.setup.StoredPause;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.MonotonicCommitClock;
@@ -59,7 +59,7 @@ final class SourceDivergenceCheck implements AcceptedHistory {
     }
   }
 
-  private final Config config;
+  private final LiveConfig config;
   private final Setup setup;
   private final ZooKeeperSession zooKeeper;
   private final Leadership leadership;
@@ -88,7 +88,7 @@ final class SourceDivergenceCheck implements AcceptedHistory {
   private Optional<WalFingerprint.KnownCommit> passedOn = Optional.empty();
 
   SourceDivergenceCheck(
-      Config config,
+      LiveConfig config,
       Setup setup,
       ZooKeeperSession zooKeeper,
       Leadership leadership,
@@ -131,7 +131,7 @@ final class SourceDivergenceCheck implements AcceptedHistory {
     boolean ask =
         !before.equals(Optional.of(now)) || !queued.lsn().covers(lastVerified.get().copied());
     WalFingerprint.Copies copies =
-        ask ? ReceivedWal.ask(scope, config, setup) : ReceivedWal.unknown(setup);
+        ask ? ReceivedWal.ask(scope, config.get(), setup) : ReceivedWal.unknown(setup);
     try {
       wal.checkContinues(
           new WalFingerprint(
@@ -204,7 +204,7 @@ final class SourceDivergenceCheck implements AcceptedHistory {
         StoredAdmissions.update(
             zooKeeper, leadership, known -> known.withReceipts(change.apply(known.receipts())));
     try (Scope scope = new Scope()) {
-      SourceNotes notes = Source.of(config).notes(scope, setup.slot()).orElseThrow();
+      SourceNotes notes = Source.of(config.get()).notes(scope, setup.slot()).orElseThrow();
       notes.keep(admissions);
       if (notes.admissions().receipts().version() < admissions.receipts().version()) {
         // It keeps no duplicate. A further entry lets its note tell if this one is lost.
@@ -235,7 +235,7 @@ final class SourceDivergenceCheck implements AcceptedHistory {
   /** The copy has more than a ZooKeeper that has come back with an old disk. */
   private void exchangeAdmissions(Scope parent) throws Exception {
     try (Scope scope = parent.own(new Scope())) {
-      Session copy = Database.replica(config.replica()).open(scope, "check");
+      Session copy = Database.replica(config.get().replica()).open(scope, "check");
       if (Setup.on(new Installation(copy)).filter(its -> its.id().equals(setup.id())).isEmpty()
           || !StoredAdmissions.save(
               copy, setup, StoredAdmissions.restore(copy, zooKeeper, leadership))) {
@@ -247,7 +247,10 @@ final class SourceDivergenceCheck implements AcceptedHistory {
   /** A pause is stored before it is noted, so the note has to be read first. */
   private void comparePause(Source.Wal wal) throws Exception {
     Optional<Lsn> onCopies =
-        new PauseOnCopies(config, setup.id()).read().pause().filter(it -> it.covers(resume.lsn()));
+        new PauseOnCopies(config.get(), setup.id())
+            .read()
+            .pause()
+            .filter(it -> it.covers(resume.lsn()));
     if (StoredPause.forgotten(zooKeeper, onCopies).isPresent()) {
       throw new IOException("a copy has a record of a pause, which the gate has yet to take over");
     }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
@@ -54,7 +55,7 @@ final class TableResyncScheduler {
   /** The connections to the source are closed when nothing is due for this long. */
   private static final Duration IDLE = Duration.ofSeconds(2);
 
-  private final Config config;
+  private final Supplier<Config> config;
   private final Source.Slot slot;
   private final ResyncRecord resyncRecord;
   private final CaptureLoop captureLoop;
@@ -64,7 +65,7 @@ final class TableResyncScheduler {
   private Catalog observed = Catalog.EMPTY;
 
   TableResyncScheduler(
-      Config config,
+      Supplier<Config> config,
       Source.Slot slot,
       ResyncRecord resyncRecord,
       CaptureLoop captureLoop,
@@ -95,7 +96,8 @@ final class TableResyncScheduler {
   }
 
   private void work(Scope scope) throws Exception {
-    TableResyncSource resyncSource = Source.of(config).tableResyncSource(scope, slot).orElseThrow();
+    TableResyncSource resyncSource =
+        Source.of(config.get()).tableResyncSource(scope, slot).orElseThrow();
     TableResync.Context context =
         new TableResync.Context(
             resyncSource,

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Site;
@@ -32,7 +33,7 @@ final class TableResyncWorker {
   private static final int READERS = 3;
 
   private final Scope scope;
-  private final Config config;
+  private final Supplier<Config> config;
   private final Source.Slot slot;
   private final CaptureLoop captureLoop;
   private final Duration lockTimeout;
@@ -42,7 +43,11 @@ final class TableResyncWorker {
   private long unsentBytes;
 
   TableResyncWorker(
-      Scope scope, Config config, Source.Slot slot, CaptureLoop captureLoop, Duration lockTimeout) {
+      Scope scope,
+      Supplier<Config> config,
+      Source.Slot slot,
+      CaptureLoop captureLoop,
+      Duration lockTimeout) {
     this.scope = scope;
     this.config = config;
     this.slot = slot;
@@ -82,7 +87,7 @@ final class TableResyncWorker {
   /** Whether every site waits for a table that it has yet to send. */
   boolean holdsAllSites() {
     Catalog catalog = captureLoop.catalog();
-    return config.sites().stream().allMatch(Site::waitsForClosedTables)
+    return config.get().sites().stream().allMatch(Site::waitsForClosedTables)
         && reading.stream()
             .anyMatch(table -> !table.outcome().isDone() && catalog.holdsSitesFor(table.id()));
   }
@@ -90,19 +95,19 @@ final class TableResyncWorker {
   /** {@code sparingly} takes one connection, in case the source had no more at the last try. */
   void read(List<TableTransfer> group, boolean sparingly) throws SQLException {
     if (session.isEmpty()) {
-      session = Source.of(config).tableResyncSource(scope, slot);
+      session = Source.of(config.get()).tableResyncSource(scope, slot);
     }
     TableResyncSource source = session.orElseThrow();
     List<TableTransfer> sorted =
         group.stream().sorted(Comparator.comparingLong(TableTransfer::tableBytes)).toList();
     reading = sorted;
     scope.spawn(
-        "recopy",
+        "resyncing a table",
         () -> {
           try (Scope own = new Scope()) {
             try {
               own.runInterruptibly(
-                  "recopy", () -> send(own, source, sorted, sparingly ? 1 : READERS));
+                  "resyncing a table", () -> send(own, source, sorted, sparingly ? 1 : READERS));
             } catch (InterruptedException e) {
               throw e;
             } catch (Exception e) {
@@ -118,7 +123,7 @@ final class TableResyncWorker {
       throws Exception {
     TableSnapshot snapshot = source.snapshot(own, lockTimeout);
     runAll(own, readers, group.stream().map(table -> table.joining(snapshot)).toList());
-    PieceSender sender = new PieceSender(captureLoop, source, snapshot, config.sites());
+    PieceSender sender = new PieceSender(captureLoop, source, snapshot, config.get().sites());
     runAll(
         own,
         readers,
@@ -126,6 +131,6 @@ final class TableResyncWorker {
   }
 
   private static void runAll(Scope scope, int readers, List<Task> tasks) throws Exception {
-    scope.runAll("recopy", Math.min(readers, tasks.size()), tasks);
+    scope.runAll("resyncing a table", Math.min(readers, tasks.size()), tasks);
   }
 }

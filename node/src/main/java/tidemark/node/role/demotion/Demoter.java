@@ -27,6 +27,7 @@ import tidemark.node.status.Status;
 public final class Demoter {
   private static final Logger LOG = LoggerFactory.getLogger(Demoter.class);
   private static final long POLL_MILLIS = 500;
+  private static final long COMPARING_POLL_MILLIS = 200;
   private static final long LATE_MILLIS = 1500;
 
   /** A site that waits for one of these would wait for any node. */
@@ -61,7 +62,7 @@ public final class Demoter {
     DemotionRecords records = new DemotionRecords(zooKeeper);
     Demotions inForce = records.read();
     NodeComparison comparison = new NodeComparison(groups, inForce, System.nanoTime());
-    for (; ; Thread.sleep(POLL_MILLIS)) {
+    for (; ; Thread.sleep(inForce.servers().isEmpty() ? POLL_MILLIS : COMPARING_POLL_MILLIS)) {
       Optional<Status> status = statuses.get();
       List<Site> late = status.map(this::lateSites).orElse(config.sites());
       Map<String, NodeComparison.Report> reports = new HashMap<>();

@@ -1,49 +1,57 @@
 package tidemark.node.role.demotion;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.election.Demotions;
 import tidemark.core.election.NodeComparison;
 import tidemark.core.election.ResponseTime;
-import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.cluster.DemotionRecords;
+import tidemark.node.io.cluster.HandoverRequests;
+import tidemark.node.io.cluster.LiveConfig;
+import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
-import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 
 /** Times the servers that the gate asks about, and knows from which roles this node is demoted. */
 public final class DemotionWatch {
-  private static final long POLL_MILLIS = 400;
-  private static final long HANDOVER_POLL_MILLIS = 100;
+  private static final Logger LOG = LoggerFactory.getLogger(DemotionWatch.class);
+  private static final long POLL_MILLIS = 200;
+
+  /** The others may be stopping too. */
+  private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(5);
 
   /** Without ZooKeeper, this node would never learn that the others need it. */
   private static final long STALE_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private final Config config;
+  private final LiveConfig config;
   private final String self;
-  private final TimedServers servers;
+
   private final ZooKeeperSession zooKeeper;
   private final LedgerClient ledgers;
-  private final Set<String> needed;
+
   private volatile Demotions inForce = Demotions.NONE;
   private volatile long readNanos;
-  private volatile boolean leaving;
+  private final Set<NodeConfig.Role> left = ConcurrentHashMap.newKeySet();
+  private volatile List<String> requested = List.of();
 
   public DemotionWatch(
       Scope scope,
-      Config config,
+      LiveConfig config,
       NodeConfig self,
       ZooKeeperSession zooKeeper,
       LedgerClient ledgers) {
@@ -51,53 +59,32 @@ public final class DemotionWatch {
     this.config = config;
     this.self = self.name();
     this.zooKeeper = zooKeeper;
-    servers = new TimedServers(config);
-    needed = servers.timedBy(self.name());
+    config.keepRunning(scope, now -> List.of(now.sites(), now.members()), this::start);
+  }
+
+  private void start(Scope scope, Config now) {
+    TimedServers servers = new TimedServers(now);
+    Set<String> needed = servers.timedBy(self);
     if (!needed.isEmpty()) {
-      scope.spawnWithRetry(new Retry("watching for demotions"), this::watch);
+      scope.spawnWithRetry(new Retry("watching for demotions"), own -> watch(own, servers, needed));
     }
   }
 
   public boolean isDemoted(NodeConfig.Role role) {
-    return leaving
-        || (inForce.has(self, role.toString()) && System.nanoTime() - readNanos < STALE_NANOS);
+    return left.contains(role)
+        || ((inForce.has(self, role.toString()) || requested.contains(role.toString()))
+            && System.nanoTime() - readNanos < STALE_NANOS);
   }
 
-  /**
-   * Before a stop: gives up all roles, and returns when others are at work in them. A new leader
-   * needs ZooKeeper, which pauses when one of its servers stops. The wait has no limit of its own.
-   */
-  public void handOver() throws InterruptedException {
-    List<String> led =
-        StatusClient.ask(config).stream()
-            .flatMap(status -> status.nodes().stream())
-            .filter(node -> node.name().equals(self) && node.safeToStop())
-            .flatMap(node -> node.leads().stream())
-            .toList();
-    if (!led.isEmpty()) {
-      leaving = true;
-      Status taken =
-          awaitStatus(
-              status -> ledByOthers(status).containsAll(led) && status.source().lsn() != null);
-      Lsn end = Lsn.parse(taken.source().lsn());
-      awaitStatus(status -> status.gateLsn() != null && Lsn.parse(status.gateLsn()).covers(end));
+  /** Before a stop: makes a {@link Handover}, if the others can do without this node. */
+  public void handOver() throws Exception {
+    if (StatusClient.ask(config.get()).stream()
+        .flatMap(status -> status.nodes().stream())
+        .anyMatch(node -> node.name().equals(self) && node.safeToStop())) {
+      new Handover(config.get(), self)
+          .run(left::add, TAKEOVER_TIMEOUT)
+          .ifPresent(role -> LOG.info("no other node has taken over as {}", role));
     }
-  }
-
-  private Status awaitStatus(Predicate<Status> wanted) throws InterruptedException {
-    for (; ; Thread.sleep(HANDOVER_POLL_MILLIS)) {
-      Optional<Status> status = StatusClient.ask(config).filter(wanted);
-      if (status.isPresent()) {
-        return status.get();
-      }
-    }
-  }
-
-  private List<String> ledByOthers(Status status) {
-    return status.nodes().stream()
-        .filter(node -> !node.name().equals(self))
-        .flatMap(node -> node.leads().stream())
-        .toList();
   }
 
   /** Runs a role that has no leader, except while this node is demoted from it. */
@@ -117,12 +104,28 @@ public final class DemotionWatch {
     }
   }
 
-  private void watch(Scope scope) throws Exception {
+  /** No election makes an apply node the last resort, so it looks for a stand-in itself. */
+  private List<String> requestedRoles() throws Exception {
+    HandoverRequests requests = new HandoverRequests(zooKeeper);
+    List<String> roles = new ArrayList<>(requests.rolesOf(self));
+    if (!roles.isEmpty()) {
+      Set<String> willing = Sets.difference(LiveNodes.read(zooKeeper), requests.nodes());
+      if (config.get().membersWith(NodeConfig.Role.APPLY).stream()
+          .filter(other -> other.site().equals(config.get().member(self).site()))
+          .noneMatch(other -> willing.contains(other.name()))) {
+        roles.remove(NodeConfig.Role.APPLY.toString());
+      }
+    }
+    return roles;
+  }
+
+  private void watch(Scope scope, TimedServers servers, Set<String> needed) throws Exception {
     zooKeeper.awaitConnection();
     DemotionRecords records = new DemotionRecords(zooKeeper);
     Map<String, ServerTimer> timers = new HashMap<>();
     for (NodeComparison.Report written = records.reportOf(self); ; Thread.sleep(POLL_MILLIS)) {
       inForce = records.read();
+      requested = requestedRoles();
       readNanos = System.nanoTime();
       Map<String, ResponseTime> times = new TreeMap<>();
       for (String name : needed) {

@@ -20,6 +20,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
+import tidemark.node.base.config.Topology;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.SchemaHistory;
@@ -27,9 +28,11 @@ import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredRoles;
 import tidemark.node.io.cluster.LeaderElection;
 import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.LiveConfig;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.NodeLink;
 import tidemark.node.io.cluster.NodeLinkServer;
+import tidemark.node.io.cluster.TopologyRecords;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.replica.CopyNotBuiltException;
@@ -71,7 +74,7 @@ public final class GateRole {
   /** A term from the time when it can serve links. They end with its scope. */
   private record Open(Scope scope, LeaderTerm term, StatusBuilder diagnosis, PauseRequests pause) {}
 
-  private final Config config;
+  private final LiveConfig live;
   private final NodeConfig self;
   private final ZooKeeperSession zooKeeper;
   private final LedgerClient ledgers;
@@ -83,18 +86,18 @@ public final class GateRole {
   private volatile Optional<Open> open = Optional.empty();
 
   public GateRole(
-      Config config,
+      LiveConfig live,
       NodeConfig self,
       ZooKeeperSession zooKeeper,
       LedgerClient ledgers,
       NodeLinkServer linkServer,
       BooleanSupplier isDemoted) {
-    this.config = config;
+    this.live = live;
     this.self = self;
     this.zooKeeper = zooKeeper;
     this.ledgers = ledgers;
     election =
-        new LeaderElection(config, self, NodeConfig.Role.GATE, zooKeeper)
+        new LeaderElection(live, self, NodeConfig.Role.GATE, zooKeeper)
             .listen(linkServer)
             .yieldingWhen(isDemoted);
     linkServer.route(
@@ -112,10 +115,21 @@ public final class GateRole {
   }
 
   private void lead(Scope scope) throws Exception {
-    if (config.membersWith(NodeConfig.Role.GATE).size() > 1) {
+    if (live.get().membersWith(NodeConfig.Role.GATE).size() > 1) {
       scope.spawnWithRetry(new Retry("getting ready to be the gate"), this::warmUp);
     }
     Leadership leadership = election.lead(scope);
+    // No term goes by older sites than the one before it. The election has made this reading
+    // current.
+    TopologyRecords records = new TopologyRecords(zooKeeper);
+    Topology stored = records.glance();
+    live.await(now -> !stored.isLaterThan(now.topology()));
+    Config config = live.inForceFor(scope, now -> List.of(now.sites(), now.members()));
+    if (stored.version() == 0) {
+      scope.spawnWithRetry(
+          new Retry("recording the gate's sites"),
+          unused -> records.describeGate(leadership, config));
+    }
     UpstreamPoller poller = new UpstreamPoller(config, self);
     leading = Optional.of(new Leading(leadership, poller));
     try {
@@ -177,6 +191,7 @@ public final class GateRole {
    */
   private void startConnections(Scope scope, LeaderTerm term, RebuildProgress rebuilds)
       throws Exception {
+    Config config = term.config();
     new LeadershipRequests(term).start(scope);
     CountDownLatch together = new CountDownLatch(1);
     for (Site site : config.sites()) {
@@ -207,6 +222,7 @@ public final class GateRole {
   private void warmUp(Scope scope) throws Exception {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper);
+    Config config = live.get();
     Json.write(setup);
     Controller idle =
         new Controller(ClusterSpecs.of(config, setup), System.nanoTime(), System.nanoTime());

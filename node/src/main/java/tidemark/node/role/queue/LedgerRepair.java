@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -56,7 +57,7 @@ final class LedgerRepair {
   private static final long PROOF_MILLIS = 100;
 
   private final LedgerClient ledgers;
-  private final Set<BookieId> members;
+  private final Supplier<Set<BookieId>> members;
   private final DiskProof disk;
   private final Bookie bookie;
   private final BookieId self;
@@ -74,11 +75,17 @@ final class LedgerRepair {
   private long sleepMillis = PASS_MILLIS;
   private long fetched;
   private boolean announced;
-  private volatile boolean caughtUp;
+
+  /** The members during the last pass that left nothing to do. */
+  private volatile Set<BookieId> caughtUpWith = Set.of();
 
   /** Must run before the bookie serves requests. */
   LedgerRepair(
-      LedgerClient ledgers, Bookie bookie, BookieId self, Set<BookieId> members, DiskProof disk)
+      LedgerClient ledgers,
+      Bookie bookie,
+      BookieId self,
+      Supplier<Set<BookieId>> members,
+      DiskProof disk)
       throws Exception {
     this.disk = disk;
     this.members = members;
@@ -96,9 +103,12 @@ final class LedgerRepair {
     }
   }
 
-  /** Not while a bookie that has left the file is still registered: ledgers count on that one. */
+  /**
+   * Whether this bookie has fetched all that it lacked. False while a bookie that has left the file
+   * is still registered, since ledgers count on that one.
+   */
   boolean hasCaughtUp() {
-    return caughtUp;
+    return caughtUpWith.equals(members.get());
   }
 
   void run(Scope scope) throws Exception {
@@ -143,6 +153,7 @@ final class LedgerRepair {
    * capture may be waiting for them.
    */
   private boolean repairPass() throws Exception {
+    Set<BookieId> listed = members.get();
     Map<Long, Versioned<LedgerMetadata>> all = new HashMap<>();
     ledgers.all().forEach(ledger -> all.put(ledger.getValue().getLedgerId(), ledger));
     inLimbo.retainAll(all.keySet());
@@ -170,8 +181,8 @@ final class LedgerRepair {
         }
       }
     }
-    if (complete && members.containsAll(repairAssignment.present())) {
-      caughtUp = true;
+    if (complete && listed.containsAll(repairAssignment.present())) {
+      caughtUpWith = listed;
     }
     return complete;
   }
@@ -209,6 +220,6 @@ final class LedgerRepair {
     if (inherits) {
       ledgers.replace(found, repairAssignment.with(ledger, self));
     }
-    return inherits || !isReplacement;
+    return inherits || !isReplacement || LedgerClient.isScratch(ledger);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
@@ -60,7 +61,7 @@ public final class QueueServer {
   private static final long PREPARE_MILLIS = 2000;
   private static final String INSTANCE = "/ledgers/INSTANCEID";
 
-  private final Config config;
+  private final Supplier<Config> present;
   private final NodeConfig self;
   private final LedgerClient ledgers;
   private final ZooKeeperSession zooKeeper;
@@ -68,21 +69,22 @@ public final class QueueServer {
   private volatile BooleanSupplier caughtUp = () -> false;
 
   /** A bookie whose disk nothing but its peers can vouch for. */
-  public QueueServer(Config config, NodeConfig self, LedgerClient ledgers) {
-    this(config, self, ledgers, (run, folder) -> DiskProof.NONE);
+  public QueueServer(Config fixed, NodeConfig self, LedgerClient ledgers) {
+    this(() -> fixed, self, ledgers, (run, folder) -> DiskProof.NONE);
   }
 
   public QueueServer(
-      Config config, NodeConfig self, LedgerClient ledgers, DiskProof.Starter proof) {
+      Supplier<Config> present, NodeConfig self, LedgerClient ledgers, DiskProof.Starter proof) {
     this.proof = proof;
-    this.config = config;
+    this.present = present;
     this.self = self;
     this.ledgers = ledgers;
     zooKeeper = ledgers.coordinator();
   }
 
   public void run() throws InterruptedException {
-    new Retry("queue").run(this::serve);
+    Runnable started = present.get().isAlone() ? ledgers.expectOwnBookie() : () -> {};
+    new Retry("queue", reason -> started.run()).run(scope -> serve(scope, started));
   }
 
   /** Whether the bookie runs, and has fetched what it missed before it started. */
@@ -90,8 +92,11 @@ public final class QueueServer {
     return caughtUp.getAsBoolean();
   }
 
-  private void serve(Scope scope) throws Exception {
+  private void serve(Scope scope, Runnable started) throws Exception {
     scope.own(() -> caughtUp = () -> false);
+    while (!isMember()) {
+      Thread.sleep(WATCH_MILLIS); // No ledger may count on a node that has yet to be added.
+    }
     // BookKeeper stores the directory's path as text, so it must always be spelled the same way.
     Path folder = PrivateFolder.create(self.dataDir().resolve("queue")).toRealPath();
     if (folder.toString().contains(",")) {
@@ -114,20 +119,20 @@ public final class QueueServer {
     Predicate<String> wasThisBookie =
         earlier ->
             earlier.equals(self.name())
-                || (config.isAlone() && earlier.equals(self.queueAddress()));
+                || (present.get().isAlone() && earlier.equals(self.queueAddress()));
     // Until there are new queues, the old ones may be all that is left of a lost source.
     BookieAdoption.ifNeeded(
         settings, wasThisBookie.or(settings.getBookieId()::equals), () -> Setup.await(zooKeeper));
     EmbeddedBookie server = new EmbeddedBookie(scope, settings, wasThisBookie);
     UnpackedLibraries.remove();
     BookieCookies.sync(folder);
-    if (config.queue().replicationFactor() > 1) {
+    if (present.get().queue().replicationFactor() > 1) {
       LedgerRepair repair =
           new LedgerRepair(
               ledgers,
               server.bookie(),
               BookieId.parse(settings.getBookieId()),
-              members(),
+              this::members,
               proof.start(scope, folder));
       caughtUp = repair::hasCaughtUp;
       server.start(LedgerClient.key());
@@ -137,20 +142,28 @@ public final class QueueServer {
       server.start(LedgerClient.key());
       caughtUp = () -> true;
     }
+    started.run();
     scope.spawn("watching ZooKeeper", () -> keepZooKeeperPrepared(settings));
-    while (true) {
+    while (isMember()) {
       server.check();
       Thread.sleep(WATCH_MILLIS);
     }
+    throw new IOException("this node is no longer in the cluster");
+  }
+
+  private boolean isMember() {
+    return present.get().members().stream().anyMatch(node -> node.name().equals(self.name()));
   }
 
   private Set<BookieId> members() {
-    return config.membersWith(NodeConfig.Role.QUEUE).stream()
-        .map(node -> BookieId.parse(QueueClient.bookieId(config, node)))
+    return present.get().membersWith(NodeConfig.Role.QUEUE).stream()
+        .map(node -> BookieId.parse(QueueClient.bookieId(present.get(), node)))
         .collect(Collectors.toSet());
   }
 
-  /** No client connects to the bookies before this has been done. */
+  /**
+   * Creates BookKeeper's znodes if they are missing. No client connects to the bookies before that.
+   */
   private void prepareZooKeeper(ServerConfiguration settings) throws Exception {
     if (!zooKeeper.hasPath(INSTANCE) && !BookKeeperAdmin.initNewCluster(settings)) {
       // BookKeeper declines if a client or bookie that was running has made some znodes again.
@@ -193,7 +206,7 @@ public final class QueueServer {
   /** BookKeeper refuses a registered bookie that comes back with an empty disk. */
   private void checkFolder(Path folder, String registeredCookie) throws Exception {
     if (zooKeeper.hasPath(registeredCookie) && BookieCookies.isUnused(folder)) {
-      if (config.queue().replicationFactor() > 1) {
+      if (present.get().queue().replicationFactor() > 1) {
         LOG.warn("queue: this node's disk is empty; it will be filled from the others");
       } else if (!ledgers.all().isEmpty()) {
         throw new ProblemException(
@@ -211,10 +224,10 @@ public final class QueueServer {
   }
 
   private ServerConfiguration settings(Path folder) throws IOException {
-    ServerConfiguration settings = new ServerConfiguration();
-    settings.setMetadataServiceUri(QueueClient.metadataUri(config));
+    ServerConfiguration settings =
+        EmbeddedBookie.settings(() -> QueueClient.metadataUri(present.get()));
     settings.setZkTimeout(ZooKeeperSession.SINGLE_NODE_MILLIS);
-    settings.setBookieId(QueueClient.bookieId(config, self));
+    settings.setBookieId(QueueClient.bookieId(present.get(), self));
     settings
         .setAdvertisedAddress(self.host())
         .setBookiePort(self.queuePort())
@@ -246,7 +259,7 @@ public final class QueueServer {
 
   /** The files that are being written cannot be deleted, so they must not fill a small disk. */
   private int fileMegabytes(Path folder) throws IOException {
-    long room = Files.getFileStore(folder).getUsableSpace() - config.queue().reserveBytes();
+    long room = Files.getFileStore(folder).getUsableSpace() - present.get().queue().reserveBytes();
     try (Stream<Path> files = Files.walk(folder)) {
       room += files.mapToLong(file -> file.toFile().length()).sum();
     }
@@ -264,7 +277,7 @@ public final class QueueServer {
     // When short of space, the bookie refuses frames, which throttles capture, and accepts them
     // again later.
     double reserve =
-        (double) config.queue().reserveBytes() / Files.getFileStore(folder).getTotalSpace();
+        (double) present.get().queue().reserveBytes() / Files.getFileStore(folder).getTotalSpace();
     float full = (float) Math.max(0.001, 1 - Math.max(reserve, 1e-6));
     settings
         .setDiskUsageThreshold(full)

@@ -47,4 +47,4 @@ LEFT JOIN LATERAL (
         OR has_database_privilege(current_database(), 'TEMP')
           AND has_database_privilege(r.oid, current_database(), 'TEMP'))
   ORDER BY r.oid <> author LIMIT 1) readers ON true
-WHERE c.oid = coalesce(?::int4::oid, to_regclass(?))
+WHERE c.oid = {table}

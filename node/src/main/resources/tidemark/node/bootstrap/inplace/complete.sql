@@ -21,3 +21,19 @@ BEGIN
   WHERE attrelid = target AND conrelid = target AND contype = 'n' AND conkey[1] = attnum
     AND wanted NOT IN (SELECT conname FROM pg_constraint WHERE conrelid = target);
 END $$;
+
+-- ALTER DOMAIN ... SET NOT NULL would scan every table that has the domain, and fails if an array or a composite type has it.
+CREATE OR REPLACE FUNCTION pg_temp.forbid_nulls(name text, stand_in name, wanted name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  target regtype := to_regtype(name);
+  proof oid := (SELECT oid FROM pg_constraint WHERE contypid = target AND conname = stand_in AND contype = 'c' AND convalidated);
+BEGIN
+  IF proof IS NULL THEN
+    RETURN;
+  ELSIF current_setting('server_version_num')::int >= 170000 THEN
+    UPDATE pg_constraint SET contype = 'n', conbin = NULL, conname = wanted WHERE oid = proof;
+  ELSE
+    EXECUTE format('ALTER DOMAIN %s DROP CONSTRAINT %I', target, stand_in);
+  END IF;
+  UPDATE pg_type SET typnotnull = true WHERE oid = target;
+END $$;

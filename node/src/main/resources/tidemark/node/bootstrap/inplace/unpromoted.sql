@@ -12,3 +12,11 @@ SELECT format('SELECT pg_temp.name_not_nulls(%L, %L, %L)', conrelid::regclass, a
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_attribute ON (attrelid, attnum) = (conrelid, conkey[1])
 WHERE contype = 'n' AND conrelid >= 16384 AND conname <> concat(relname, '_', attname, '_not_null')
 GROUP BY conrelid
+UNION ALL
+-- A promotion has a check in the place of a domain's NOT NULL. From 17 on that has a name too.
+SELECT format(
+  'SELECT pg_temp.forbid_nulls(%L, %L, %L)', y.oid::regtype, stand_in,
+  coalesce((SELECT conname FROM pg_constraint WHERE contypid = y.oid AND contype = 'n'), stand_in))
+FROM pg_type y, concat(left(typname, 50), '_not_null') stand_in
+WHERE typtype = 'd' AND typnotnull AND y.oid >= 16384
+  AND NOT EXISTS (SELECT FROM pg_constraint WHERE contypid = y.oid AND contype = 'c' AND conname = stand_in)

@@ -6,14 +6,25 @@ SELECT md5(
     '|', c.oid, c.relfilenode, CASE WHEN relnamespace::regnamespace::text <> 'tidemark_data' THEN c.xmin END,
     (SELECT nspname FROM pg_namespace WHERE oid = relnamespace),
     (SELECT string_agg(xmin::text, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid),
-    CASE
-      WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384) THEN concat(
-        (SELECT string_agg(xmin::text, ',' ORDER BY oid) FROM pg_enum),
-        (SELECT string_agg(a.xmin::text, ',' ORDER BY attrelid, attnum)
-         FROM pg_attribute a JOIN pg_class t ON t.oid = attrelid
-         WHERE t.relkind = 'c'
-           OR t.reltype IN (
-             -- The row types that columns are of, or arrays of.
-             SELECT unnest(ARRAY[y.oid, typelem]) FROM pg_depend JOIN pg_type y ON y.oid = refobjid
-             WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n'))) END))
+    (
+      -- The users' types that its columns are made of, at any depth.
+      WITH RECURSIVE used(id) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
+        UNION
+        SELECT part
+        FROM used,
+          unnest((
+            SELECT ARRAY[typelem, typbasetype]
+              || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+              || ARRAY(SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid))
+            FROM pg_type WHERE oid = id)) part
+        WHERE part >= 16384)
+      SELECT string_agg(
+        concat(
+          id, ARRAY(SELECT xmin::text FROM pg_enum WHERE enumtypid = id ORDER BY enumsortorder),
+          ARRAY(
+            SELECT xmin::text FROM pg_attribute WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id)
+            ORDER BY attnum)),
+        ',' ORDER BY id)
+      FROM used)))
 FROM pg_class c WHERE c.oid = to_regclass(?)

@@ -164,7 +164,7 @@ CREATE TABLE tidemark_data.piece (
   PRIMARY KEY (source_table, piece)
 );
 
--- Chunks of transactions that are still open on the source.
+-- Chunks of transactions that are still open on the source. Those of channel -3 are SpentChunks.
 CREATE TABLE tidemark_data.stage (
   channel int, stream int8, number int8, newest_savepoint int NOT NULL,
   rolled_back int NOT NULL DEFAULT 2147483647, changes bytea NOT NULL,
@@ -355,7 +355,11 @@ DECLARE
   consistent int8 := tidemark.lsn();
 BEGIN
   RETURN (
-    SELECT least(consistent, min(lsn) - 1) FROM tidemark.quarantined WHERE relation = id
+    SELECT least(consistent, min(lsn) - 1)
+    FROM (
+      SELECT relation, lsn FROM tidemark.quarantined
+      UNION ALL SELECT relation, lsn FROM tidemark_data.retiring WHERE versions::text ^@ 'tidemark_data.') ends
+    WHERE relation = id
     HAVING consistent IS NOT NULL);
 END $$;
 

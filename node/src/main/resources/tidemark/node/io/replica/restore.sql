@@ -58,7 +58,7 @@ BEGIN
 END $$;
 SELECT tidemark_data.dump_before_markers(
   unnest('{tidemark.consistent, tidemark.quarantined, tidemark_data.trusted_fence}'::regclass[]
-    || '{tidemark_data.fresh_fence, tidemark_data.tag_bounds, tidemark_data.kept}'::regclass[]));
+    || '{tidemark_data.fresh_fence, tidemark_data.tag_bounds, tidemark_data.kept, tidemark_data.retiring}'::regclass[]));
 
 -- A restore into a database that has its tables already would add each row once more.
 CREATE FUNCTION tidemark_data.refuse_restore() RETURNS boolean LANGUAGE plpgsql STABLE AS $$

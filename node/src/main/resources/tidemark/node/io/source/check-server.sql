@@ -19,8 +19,9 @@ FROM (
      format('max_replication_slots is %s.', current_setting('max_replication_slots')),
      'Drop an unused slot, or raise max_replication_slots (on a hosted service, '
      'in its console) and restart the server.'),
-    ((SELECT count(*) FROM pg_stat_replication) >= current_setting('max_wal_senders')::int,
-     'the source has no free walsender', format('max_wal_senders is %s.', current_setting('max_wal_senders')),
+    -- The connection that has checked the source's WAL stays open until the stream has begun.
+    (? < 2,
+     'the source has fewer than two free walsenders', format('max_wal_senders is %s.', current_setting('max_wal_senders')),
      'Raise max_wal_senders (on a hosted service, in its console) and restart the '
      'server.')) checks(failed, message, detail, hint)
 WHERE failed

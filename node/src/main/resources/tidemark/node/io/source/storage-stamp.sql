@@ -1,5 +1,4 @@
--- A hash of everything on the source that decides where a table's rows are stored and how they are printed. The
--- parameter is the table's OID.
+-- A hash of everything on the source that decides where a table's rows are stored and how they are printed.
 SELECT md5(
   concat_ws(
     '|', system_identifier, current_database(), left(pg_walfile_name(pg_current_wal_lsn()), 8), relfilenode, nspname,
@@ -24,4 +23,4 @@ SELECT md5(
        ',' ORDER BY oid)
      FROM used JOIN pg_type y USING (oid))))
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, pg_control_system()
-WHERE c.oid = ?::oid
+WHERE c.oid = {table}

@@ -59,7 +59,9 @@ class SchemaHistoryTest {
           Lsn.ZERO,
           Lsn.ZERO,
           Lsn.ZERO,
-          0);
+          0,
+          false,
+          null);
 
   private final Scope scope = new Scope();
   private ZooKeeperSession zooKeeper;
@@ -112,6 +114,23 @@ class SchemaHistoryTest {
     assertThat(history.at(new Lsn(400))).isEqualTo(catalogs.get(400));
     assertThatThrownBy(() -> history.at(new Lsn(50)))
         .isInstanceOf(SchemaHistory.ForgottenException.class);
+  }
+
+  @Test
+  void anAttemptGoesOnWithTheChainThatItFindsUnlessItsChangesLeadElsewhere() throws Exception {
+    List<Catalog> catalogs = catalogs(70);
+    for (int commit = 1; commit <= 70; commit++) {
+      SchemaHistory attempt = new SchemaHistory(zooKeeper, SETUP);
+      assertThat(attempt.resumeAt(new Lsn(commit - 1))).isEqualTo(catalogs.get(commit - 1));
+      add(attempt, catalogs, commit, commit);
+    }
+    SchemaHistory last = new SchemaHistory(zooKeeper, SETUP);
+    last.resumeAt(new Lsn(70));
+    last.add(new Lsn(71), FIRST, List.of(), new SchemaHistory.Passed(Lsn.ZERO, Lsn.ZERO));
+
+    assertThat(zooKeeper.children("/catalogs/1"))
+        .filteredOn(name -> !name.endsWith("+"))
+        .containsOnly("65", "71");
   }
 
   @Test

@@ -38,7 +38,7 @@ class LedgerMetadataZooKeeperTest {
       String address = ZooKeeperSession.servers(config);
       Scope server = scope.own(new Scope());
       EmbeddedZooKeeper.start(server, config, config.member("a"));
-      LedgerMetadataZooKeeper client = scope.own(new LedgerMetadataZooKeeper(address, 2000));
+      LedgerMetadataZooKeeper client = scope.own(new LedgerMetadataZooKeeper(() -> address, 2000));
       client.connect();
 
       server.close();

@@ -81,7 +81,7 @@ class PromptHostProviderTest {
       String address = "127.0.0.1:" + server.getLocalPort();
       ZooKeeper client =
           PromptHostProvider.connect(
-              address,
+              () -> address,
               60_000,
               event -> connections.release(event.getState() == KeeperState.SyncConnected ? 1 : 0),
               false);

@@ -47,7 +47,7 @@ class GateLinksTest {
       new GateLinks(
               new Message.ApplyHello("a", 1),
               (talking, link, welcome) -> term.complete(welcome.term()))
-          .keep(scope, config, "apply");
+          .keep(scope, new LiveConfig(config, it -> it), "apply");
 
       assertThat(term.get()).isEqualTo(7);
     }

@@ -190,7 +190,11 @@ class LeaderElectionTest {
             new CompletableFuture<>());
     NodeLinkServer linkServer = new NodeLinkServer(config);
     LeaderElection election =
-        new LeaderElection(config, self, NodeConfig.Role.GATE, node.coordinator())
+        new LeaderElection(
+                new LiveConfig(config, same -> same),
+                self,
+                NodeConfig.Role.GATE,
+                node.coordinator())
             .listen(linkServer);
     if (listens) {
       linkServer.open(scope, self);

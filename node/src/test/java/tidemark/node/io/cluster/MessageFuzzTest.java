@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.core.Problem;
 import tidemark.core.capture.Capture;
 import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
@@ -80,6 +81,9 @@ class MessageFuzzTest {
                     200,
                     List.of(new ResolvedLsn(TIMED_LSN, Lsn.ZERO), ResolvedLsn.NONE),
                     PROBLEMS))),
+        new Message.ReplanHello(),
+        new Message.ReplanRequest(-7, "{}", 3000),
+        new Message.ReplanAnswer(-7, new Lsn(4096), List.of(new Problem("a", "b", "c"))),
         new Message.CatalogsHello(),
         new Message.CatalogsPiece(
             List.of(TIMED_LSN.lsn()), TIMED_LSN.lsn(), 300, new byte[] {1, 2}),

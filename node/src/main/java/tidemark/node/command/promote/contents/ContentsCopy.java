@@ -24,7 +24,7 @@ public record ContentsCopy(Session source, Session replica, Lsn stop) {
   private static final String PAGES =
       "SELECT loid, pageno::int8 * (current_setting('block_size')::int / 4), data FROM pg_largeobject";
 
-  /** It is one transaction, which replaces what an earlier attempt has staged. */
+  /** Copies the contents in one transaction, which replaces what an earlier attempt has staged. */
   public void stage(SourceContents contents) throws IOException, SQLException {
     Duration usual = Duration.ofMillis(replica.connection().getNetworkTimeout());
     replica.withNetworkTimeout(Duration.ZERO).execute("BEGIN");

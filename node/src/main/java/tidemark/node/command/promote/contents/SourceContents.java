@@ -100,12 +100,15 @@ public record SourceContents(
 
   /**
    * The owner may create schemas, and usually tables in {@code public}. It would get power over the
-   * replica's own objects too, so handing the database over is left to the operator.
+   * replica's own objects too, so handing the database over is left to the operator. If {@code
+   * public} went with it, the replica would close the tables that use its types.
    */
   private static Optional<String> obstacleToOwner(String owner, Session replica)
       throws SQLException {
     return replica.first(
-        "SELECT format('give it that owner with ALTER DATABASE %I OWNER TO %I on the replica', datname, wanted)"
+        "SELECT format('give it that owner with ALTER DATABASE %I OWNER TO %I on the replica%s', datname, wanted,"
+            + " (SELECT format(', after ALTER SCHEMA public OWNER TO %I there', current_user) FROM pg_namespace"
+            + " WHERE nspname = 'public' AND nspowner = 'pg_database_owner'::regrole))"
             + " FROM pg_database, CAST(? AS text) wanted WHERE datname = current_database() AND pg_get_userbyid(datdba) <> wanted",
         row -> row.getString(1), owner);
   }

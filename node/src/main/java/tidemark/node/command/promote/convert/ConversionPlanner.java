@@ -10,7 +10,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.Table;
-import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
@@ -34,6 +33,7 @@ public final class ConversionPlanner {
   private final ConversionSteps steps;
   private final OwnerRights rights;
   private final TableSteps tables;
+  private final NotNullSteps notNulls;
   private final IndexSteps indexes;
   private final RowProofs proofs;
   private final SharedSchemas sharedSchemas;
@@ -70,6 +70,7 @@ public final class ConversionPlanner {
     LocalTables home = new LocalTables(session, ordered);
     generated = new GeneratedColumns(promotedTables, home, proofs.mayMark());
     tables = new TableSteps(promotedTables, home, rights, proofs, readers, steps);
+    notNulls = new NotNullSteps(tables);
     indexes =
         new IndexSteps(
             session,
@@ -101,7 +102,7 @@ public final class ConversionPlanner {
       throws SQLException {
     ConversionSteps steps = new ConversionSteps(definitions);
     new ConversionPlanner(session, definitions.outline(), steps).plan(Optional.empty());
-    Json.write(steps.rows()); // Storing them does this too.
+    steps.asCsv(); // Storing them does this too.
     return steps;
   }
 
@@ -153,7 +154,7 @@ public final class ConversionPlanner {
     generated.addSteps(steps, text);
     add(Stage.OWNER);
     for (List<Relation> family : families) {
-      tables.forbidNulls(family);
+      notNulls.forbidNulls(family);
     }
     List<List<Relation>> openLast = addIndexes(families);
     List.of(Stage.CODE, Stage.DEFAULT, Stage.OWNED_BY, Stage.IDENTITY).forEach(this::add);
@@ -358,7 +359,7 @@ public final class ConversionPlanner {
       case IDENTITY ->
           rights.alter(
               object,
-              tables.forbidsChildrensNulls(statement)
+              notNulls.forbidsChildrensNulls(statement)
                   ? sql.replaceFirst("^ALTER TABLE ", "ALTER TABLE ONLY ")
                   : sql);
       case OWNER -> rights.handOver(object, sql);

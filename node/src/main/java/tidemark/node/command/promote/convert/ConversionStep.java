@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.node.Json;
 import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.promotion.SourceNames;
@@ -65,7 +67,36 @@ public final class ConversionStep {
       String failure,
       int stage,
       Set<Integer> reads,
-      Set<Integer> writes) {}
+      Set<Integer> writes) {
+    static final String COLUMNS =
+        "number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure, stage, reads, writes";
+
+    /** A line for {@code COPY}, with the {@link #COLUMNS}. */
+    String asCsv() {
+      return Stream.<Object>of(
+              number,
+              phase,
+              subject,
+              guard,
+              sql,
+              clear,
+              onFailure,
+              array(provides),
+              array(needs),
+              failure,
+              stage,
+              array(reads),
+              array(writes))
+          .map(value -> value == null ? "" : '"' + value.toString().replace("\"", "\"\"") + '"')
+          .collect(Collectors.joining(",", "", "\n"));
+    }
+
+    private static String array(Set<?> values) {
+      return values.stream()
+          .map(value -> '"' + value.toString().replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+          .collect(Collectors.joining(",", "{", "}"));
+    }
+  }
 
   private final int number;
   private final ConversionPhase phase;

@@ -1,5 +1,7 @@
 package tidemark.node.command.promote.convert;
 
+import com.google.common.collect.Lists;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.postgresql.copy.CopyIn;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
@@ -25,6 +28,8 @@ public final class ConversionSteps {
 
   /** What {@link Fact#ACCEPTED} is about. */
   static final String DEFINITIONS = "definitions";
+
+  private static final int ROWS_SENT_TOGETHER = 200;
 
   private final List<ConversionStep> steps = new ArrayList<>();
   private final Set<ConversionStep> withdrawn = new HashSet<>();
@@ -200,14 +205,24 @@ public final class ConversionSteps {
         .toList();
   }
 
+  List<byte[]> asCsv() {
+    return Lists.partition(rows(), ROWS_SENT_TOGETHER).parallelStream()
+        .map(some -> some.stream().map(ConversionStep.Row::asCsv).collect(Collectors.joining()))
+        .map(text -> text.getBytes(StandardCharsets.UTF_8))
+        .toList();
+  }
+
   public void store(Session session) throws SQLException {
-    session.call(
-        """
-        INSERT INTO tidemark.promotion_step (number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure, stage, reads, writes)
-        SELECT number, phase, subject, guard, sql, clear, on_failure, provides, needs, failure, stage, reads, writes
-        FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
-        """,
-        Json.write(rows()));
+    CopyIn copy =
+        session
+            .copy()
+            .copyIn(
+                "COPY tidemark.promotion_step (%s) FROM STDIN (FORMAT csv)"
+                    .formatted(ConversionStep.Row.COLUMNS));
+    for (byte[] some : asCsv()) {
+      copy.writeToCopy(some, 0, some.length);
+    }
+    copy.endCopy();
     session.call(
         "UPDATE tidemark.promotion SET notes = ?, trusted = ?, definitions_proven = ?",
         Json.write(notes),

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.node.Json;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.io.definitions.Definitions.Column;
 import tidemark.node.io.definitions.Definitions.Name;
@@ -99,9 +100,9 @@ final class EarlyReaders {
 
   private void add(Statement grant, boolean isLoan) {
     for (List<String> to : SqlText.find(GRANTEE, grant.sql()).toList()) {
-      String role = to.get(0).equals("PUBLIC") ? "public" : SqlText.unquoted(to.get(0));
+      String role = to.get(0).equals("PUBLIC") ? "public" : Sql.unquoted(to.get(0));
       SqlText.find(READING, grant.sql())
-          .map(column -> new Reading(role, SqlText.unquoted(column.get(0)), isLoan))
+          .map(column -> new Reading(role, Sql.unquoted(column.get(0)), isLoan))
           .forEach(readings.get(grant.owner())::add);
     }
   }

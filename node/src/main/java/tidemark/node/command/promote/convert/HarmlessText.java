@@ -15,7 +15,10 @@ final class HarmlessText {
   private static final String NAME = WORD + "\\." + WORD;
   private static final String BUILT_IN = "(?![^;]*?\\.(?!\\d))[^;]*";
 
-  /** It names relations or types, but casts to no user's type, and calls no user's routine. */
+  /**
+   * Text that may name relations or types, but casts to no user's type, and calls no user's
+   * routine.
+   */
   private static final String ONLY_NAMES =
       "(?![^;]*?(?:::%1$s\\.|\\.%1$s\\(|OPERATOR\\())[^;]*".formatted(WORD);
 

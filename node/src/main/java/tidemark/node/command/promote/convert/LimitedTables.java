@@ -14,7 +14,7 @@ import tidemark.node.io.definitions.Definitions.Statement;
 final class LimitedTables {
   private LimitedTables() {}
 
-  /** With all tables of their families. */
+  /** The limited tables, with all other tables of their families. */
   static Set<Integer> inDefinitionsOf(PromotedTables tables) {
     Set<Integer> limited =
         tables.all(Statement.class).stream()

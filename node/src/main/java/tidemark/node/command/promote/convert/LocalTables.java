@@ -140,7 +140,10 @@ final class LocalTables {
     return new TableLayout(table).drop();
   }
 
-  /** They came in the same release as virtual columns. */
+  /**
+   * Whether the server keeps {@code NOT NULL} as a constraint. That came in the same release as
+   * virtual columns.
+   */
   boolean hasNotNullConstraints() throws SQLException {
     return ConversionPlanner.hasVirtualColumns(session);
   }

@@ -41,7 +41,7 @@ final class OwnObjects {
 
   private final Map<String, Long> renamed = new TreeMap<>();
 
-  /** Not all that the source's catalog has: a copy goes without a type whose name was taken. */
+  /** The source's types that this copy has. It goes without one whose name was taken. */
   private final List<UserType> replicatedTypes;
 
   /** The names of the carried types that stay, by the source's OIDs. */

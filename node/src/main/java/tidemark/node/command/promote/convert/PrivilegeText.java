@@ -50,9 +50,7 @@ final class PrivilegeText {
   }
 
   private static Optional<String> grantor(Statement grant) {
-    return SqlText.find(GRANTOR, grant.subject())
-        .map(role -> SqlText.unquoted(role.get(0)))
-        .findAny();
+    return SqlText.find(GRANTOR, grant.subject()).map(role -> Sql.unquoted(role.get(0))).findAny();
   }
 
   /** Empty if the owner makes the grant. */

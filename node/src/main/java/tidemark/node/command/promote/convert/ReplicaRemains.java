@@ -35,7 +35,7 @@ final class ReplicaRemains {
     this.steps = steps;
     outline.names().stream()
         .filter(name -> name.kind() == Name.Namespace.SCHEMA)
-        .forEach(name -> schemas.put(name.owner(), SqlText.unquoted(name.name())));
+        .forEach(name -> schemas.put(name.owner(), Sql.unquoted(name.name())));
   }
 
   /** To come before any of the source's definitions. */
@@ -93,7 +93,7 @@ final class ReplicaRemains {
           outline.all(Statement.class).stream()
               .filter(each -> each.stage() == Stage.FOUNDATION)
               .flatMap(each -> SqlText.find(EXTENSION, each.sql()))
-              .map(name -> SqlText.unquoted(name.get(0)))
+              .map(name -> Sql.unquoted(name.get(0)))
               .toList();
       String drop =
           Sql.template(

@@ -33,7 +33,7 @@ final class SharedSchemas {
       if (schema.kind() != Name.Namespace.SCHEMA) {
         continue;
       }
-      String called = SqlText.unquoted(schema.name());
+      String called = Sql.unquoted(schema.name());
       String[] inside =
           names.stream()
               .filter(name -> name.size() == 2 && name.get(0).equals(called))

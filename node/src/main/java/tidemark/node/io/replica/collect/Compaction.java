@@ -2,19 +2,29 @@ package tidemark.node.io.replica.collect;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import tidemark.core.collect.CompactionSchedule;
+import tidemark.core.collect.CompactionSchedule.Choice;
+import tidemark.core.collect.CompactionSchedule.Storage;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * Shrinks a table that a stall, a batch or an old snapshot has bloated: readers scan its empty
- * pages too, and each vacuum scans its whole index.
+ * Shrinks the tables that a busy spell, a stall, a batch or an old snapshot has bloated: readers
+ * scan their empty pages too, and each vacuum scans their whole indexes.
  *
  * <p>Vacuum's own truncation never gets its lock on a busy table. So the live rows are copied to a
  * new file, in a way that old snapshots do not notice. All readers and workers wait meanwhile. With
@@ -25,28 +35,33 @@ import tidemark.node.base.postgres.Sql;
 final class Compaction {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
 
-  private static final long MIN_BYTES = 64 << 20;
   private static final long BLOCKING_ABOVE_BYTES = 128 << 20;
   private static final long MAX_BYTES_COPIED = 256 << 20;
   private static final long BYTES_READ_IN_A_SECOND = 256 << 20;
   private static final int PAGES_FOR_EACH_USED = 4;
 
   /**
-   * A table of current rows is considered for compaction only after this many scans since it last
-   * was.
+   * A large table of current rows is considered for compaction only after this many scans since it
+   * last was.
    */
   private static final int MIN_SCANS = 20;
 
+  /** The workers get so many times as long to catch up as a compaction took, before the next. */
+  private static final int REST = 4;
+
   private static final long POLL_MILLIS = 20;
   private static final Duration PAUSE = Duration.ofSeconds(10);
+  private static final Duration WAIT_FOR_WORKERS = Duration.ofMillis(500);
+  private static final String QUERY_CANCELED = "57014";
+  private static final String UNDEFINED_TABLE = "42P01";
 
   /** Rows that are dead, but not yet to every snapshot, have to be copied too. */
-  private static final String IS_SPARSE =
-      """
-      SELECT count(*) + pg_stat_get_dead_tuples('%1$s'::regclass) < %2$d
-         AND count(DISTINCT page) * %3$d * 8192 < pg_relation_size('%1$s')
-      FROM (SELECT (ctid::text::point)[0] AS page FROM %1$s LIMIT %2$d) live
-      """;
+  private static final String HAS_AT_MOST =
+      "SELECT count(*) + pg_stat_get_dead_tuples('%1$s'::regclass) <= %2$d FROM (SELECT FROM %1$s LIMIT %2$d + 1) live";
+
+  /** A parent reads a partition that has left it only from the same files. See parents.sql. */
+  private static final String HAS_LEFT_A_PARENT =
+      "SELECT EXISTS (SELECT FROM tidemark_data.attached WHERE member = ? AND storage IS NOT NULL)";
 
   private static final String IS_BLOATED = Sql.load(Compaction.class, "bloated.sql");
 
@@ -57,60 +72,135 @@ final class Compaction {
       WHERE indrelid = ?::regclass AND relname ^@ 'key_' AND indisvalid AND indpred IS NULL AND pg_index_has_property(oid, 'clusterable')
       """;
 
+  /** The workers' transactions are short, and not counted. */
+  private static final String READERS =
+      "SELECT virtualtransaction FROM pg_locks WHERE relation = ?::regclass GROUP BY 1 HAVING every(mode <> 'RowExclusiveLock')";
+
   /**
    * @param watch within which the table's present readers must finish, before anyone is held up
    * @param limit on the wait for the lock and the copying together
    */
-  private record Limits(Duration watch, Duration lockWait, Duration limit, int mostUndoRows) {}
+  private record Limits(Duration watch, Duration lockWait, Duration limit) {}
 
   private static final Limits NONBLOCKING_LIMITS =
-      new Limits(
-          Duration.ofMillis(POLL_MILLIS), Duration.ofMillis(100), Duration.ofSeconds(5), 200_000);
+      new Limits(Duration.ofMillis(POLL_MILLIS), Duration.ofMillis(50), Duration.ofMillis(500));
+
+  private record Part(TableLayout layout, boolean isUndo) {
+    String name() {
+      return isUndo ? layout.undo() : layout.current();
+    }
+  }
+
+  private enum Outcome {
+    COMPACTED,
+    /** Nobody was held up. */
+    PUT_OFF,
+    FAILED
+  }
 
   private final Session session;
   private final Limits blockingLimits;
+  private final CompactionSchedule schedule = new CompactionSchedule();
+  private final Map<Long, Part> parts = new HashMap<>();
   private final Map<String, Long> scansAtLastLook = new HashMap<>();
-  private final Map<String, Long> backOffUntilNanos = new HashMap<>();
   private Duration pauseAfterFailure = Duration.ofMinutes(1);
 
   /**
-   * The time by which the workers should have caught up after the last compaction. Until then the
-   * undo tables are full.
+   * It does not insist again before this time, by which the workers should have caught up. Until
+   * then the undo tables are full.
    */
-  private long caughtUpNanos = System.nanoTime();
+  private long mayInsistNanos = System.nanoTime();
+
+  /** By the table's name, for those whose readers were too long to queue behind. */
+  private final Map<String, Long> backOffUntilNanos = new HashMap<>();
 
   /** With a {@code limit} of zero it never insists. */
   Compaction(Session session, Duration limit) {
     this.session = session;
-    blockingLimits = new Limits(limit, limit.dividedBy(4).plusMillis(1), limit, 500_000);
+    blockingLimits = new Limits(limit, limit.dividedBy(4).plusMillis(1), limit);
   }
 
-  void trimUndo(String undo, TableStatistics statistics) throws SQLException, InterruptedException {
-    if (statistics.bytes() < MIN_BYTES || isBackingOff(undo)) {
-      return;
-    }
-    if (statistics.bytes() > BLOCKING_ABOVE_BYTES && !blockingLimits.limit().isZero()) {
-      pauseCompacting(undo, PAUSE);
-      if (isSparse(undo, blockingLimits)) {
-        compactBlocking(undo, byIndex(undo));
-      }
-    } else if (readersFinish(undo, NONBLOCKING_LIMITS)) {
-      if (!isSparse(undo, NONBLOCKING_LIMITS)) {
-        pauseCompacting(undo, PAUSE);
-      } else if (readersFinish(undo, NONBLOCKING_LIMITS)) {
-        pauseCompacting(undo, PAUSE);
-        rewrite(undo, byIndex(undo), NONBLOCKING_LIMITS);
-      }
-    }
-  }
-
-  void trimCurrent(String current, TableStatistics statistics)
+  /**
+   * Call once in each pass, after collecting.
+   *
+   * @param isSnapshotUnchanged see {@link OldSnapshotWatch#isUnchanged}
+   */
+  void observe(
+      Collection<TableLayout> layouts,
+      Map<String, TableStatistics> statistics,
+      boolean isSnapshotUnchanged)
       throws SQLException, InterruptedException {
-    long before = scansAtLastLook.computeIfAbsent(current, name -> statistics.scans());
-    if (Math.abs(statistics.scans() - before) < MIN_SCANS || isBackingOff(current)) {
+    parts.clear();
+    List<Storage> all = new ArrayList<>();
+    for (TableLayout layout : layouts) {
+      TableStatistics current = statistics.get(layout.name("current"));
+      TableStatistics undo = statistics.get(layout.name("undo"));
+      // Old versions are about as wide as the current ones.
+      long room = undo.pages() * Math.max(1, current.plannedRows() / Math.max(1, current.pages()));
+      boolean isBurden = undo.bytes() > Math.max(BLOCKING_ABOVE_BYTES, current.bytes());
+      parts.put(undo.oid(), new Part(layout, true));
+      // Vacuum may count a row for each empty page, since inflate_row_estimate() has said so.
+      all.add(storage(undo, Math.max(0, undo.rows() - undo.pages()), room, isBurden));
+      if (current.bytes() <= BLOCKING_ABOVE_BYTES) {
+        // A low fillfactor would leave the new file as sparse.
+        if (current.fillfactor() >= OldSnapshotWatch.USUAL_FILLFACTOR) {
+          parts.put(current.oid(), new Part(layout, false));
+        }
+        all.add(storage(current, current.rows(), current.pages(), false));
+      } else if (!isSnapshotUnchanged) {
+        trimLarge(new Part(layout, false), current);
+      }
+    }
+    schedule.observe(all, System.nanoTime());
+  }
+
+  /** Compacts what is due, in the pause between two passes. */
+  void runUntil(long endNanos) throws SQLException, InterruptedException {
+    while (System.nanoTime() - endNanos < 0) {
+      Optional<Choice> next = schedule.next();
+      if (next.isEmpty()) {
+        return;
+      }
+      long began = System.nanoTime();
+      Outcome outcome = trim(next.get());
+      long ended = System.nanoTime();
+      schedule.spent(ended - began);
+      if (outcome == Outcome.COMPACTED) {
+        schedule.compacted(next.get());
+      } else if (outcome == Outcome.FAILED) {
+        schedule.failed(next.get());
+      }
+      TimeUnit.NANOSECONDS.sleep(Math.min(REST * (ended - began), endNanos - ended));
+    }
+  }
+
+  private static Storage storage(TableStatistics table, long live, long room, boolean isBurden) {
+    return new Storage(
+        table.oid(), table.bytes() + table.toastBytes(), live + table.deadRows(), room, isBurden);
+  }
+
+  private Outcome trim(Choice choice) throws SQLException, InterruptedException {
+    Part part = parts.get(choice.oid());
+    if (part == null
+        || !session.queryBoolean(HAS_AT_MOST.formatted(part.name(), choice.mostRows()))) {
+      return Outcome.PUT_OFF;
+    }
+    if (choice.isBurden() && !blockingLimits.limit().isZero()) {
+      return insist(part);
+    }
+    return readersFinish(part, NONBLOCKING_LIMITS)
+        ? rewrite(part, NONBLOCKING_LIMITS)
+        : Outcome.PUT_OFF;
+  }
+
+  /** Only scans gain from it, and it is read whole while it is locked. */
+  private void trimLarge(Part current, TableStatistics statistics)
+      throws SQLException, InterruptedException {
+    long before = scansAtLastLook.computeIfAbsent(current.name(), name -> statistics.scans());
+    if (Math.abs(statistics.scans() - before) < MIN_SCANS || !mayInsist(current)) {
       return;
     }
-    scansAtLastLook.put(current, statistics.scans());
+    scansAtLastLook.put(current.name(), statistics.scans());
     long mostBytes = blockingLimits.limit().toSeconds() * BYTES_READ_IN_A_SECOND;
     if (session.queryBoolean(
         IS_BLOATED,
@@ -118,38 +208,53 @@ final class Compaction {
         mostBytes,
         PAGES_FOR_EACH_USED,
         MAX_BYTES_COPIED,
-        current)) {
-      compactBlocking(current, "VACUUM FULL " + current);
+        current.name())) {
+      insist(current);
     }
   }
 
-  private boolean isBackingOff(String table) {
+  private boolean mayInsist(Part part) {
     long now = System.nanoTime();
-    return now - caughtUpNanos < 0 || now - backOffUntilNanos.getOrDefault(table, now) < 0;
+    return now - mayInsistNanos >= 0 && now - backOffUntilNanos.getOrDefault(part.name(), now) >= 0;
   }
 
-  private void pauseCompacting(String table, Duration pause) {
-    backOffUntilNanos.put(table, System.nanoTime() + pause.toNanos());
+  private void backOff(Part part, Duration pause) {
+    backOffUntilNanos.put(part.name(), System.nanoTime() + pause.toNanos());
   }
 
-  private void compactBlocking(String table, String statement)
-      throws SQLException, InterruptedException {
+  private Outcome insist(Part part) throws SQLException, InterruptedException {
+    if (!mayInsist(part)) {
+      return Outcome.PUT_OFF;
+    }
     // Makes an autovacuum cancel itself, which would otherwise count as a long reader.
     session.execute(
         "DO $$ BEGIN SET LOCAL lock_timeout = '2s'; LOCK %s IN SHARE UPDATE EXCLUSIVE MODE; END $$"
-            .formatted(table));
-    if (readersFinish(table, blockingLimits)) {
-      rewrite(table, statement, blockingLimits);
-      caughtUpNanos = System.nanoTime() + PAUSE.toNanos();
-    } else {
-      pauseCompacting(table, blockingLimits.watch().multipliedBy(3));
+            .formatted(part.name()));
+    if (!readersFinish(part, blockingLimits)) {
+      backOff(part, blockingLimits.watch().multipliedBy(3));
+      return Outcome.PUT_OFF;
     }
+    Outcome outcome = rewrite(part, blockingLimits);
+    mayInsistNanos = System.nanoTime() + PAUSE.toNanos();
+    // It blocked everyone for nothing, which must become rare, whatever the reason.
+    if (outcome == Outcome.FAILED) {
+      backOff(part, pauseAfterFailure);
+      if (pauseAfterFailure.toHours() < 4) {
+        pauseAfterFailure = pauseAfterFailure.multipliedBy(2);
+      }
+    }
+    return outcome;
   }
 
-  private void rewrite(String table, String statement, Limits limits) throws SQLException {
-    if (!PastSnapshot.tryExcludeSnapshots(session)) {
-      return;
+  private Outcome rewrite(Part part, Limits limits) throws SQLException {
+    if (session.queryBoolean(HAS_LEFT_A_PARENT, part.layout().table().id())) {
+      return Outcome.PUT_OFF;
     }
+    String statement = statement(part, limits);
+    if (!PastSnapshot.tryExcludeSnapshots(session)) {
+      return Outcome.PUT_OFF;
+    }
+    boolean insists = limits.equals(blockingLimits);
     long started = System.nanoTime();
     try {
       // Makes CLUSTER use the index, whatever the planner would estimate: a sequential scan would
@@ -158,19 +263,25 @@ final class Compaction {
           "SET lock_timeout = %d; SET statement_timeout = %d; SET seq_page_cost = 1000"
               .formatted(limits.lockWait().toMillis(), limits.limit().toMillis()));
       session.execute(statement);
-      LOG.info("compacted {}, which was locked for {} ms", table, millisSince(started));
+      LOG.atLevel(insists ? Level.INFO : Level.DEBUG)
+          .log("compacted {} in {} ms", part.name(), millisSince(started));
+      return Outcome.COMPACTED;
     } catch (SQLException e) {
-      boolean isHarmless = Database.isLockWait(e) && !limits.equals(blockingLimits);
-      if (isHarmless || session.connection().isClosed()) {
+      if (session.connection().isClosed()) {
         throw e;
       }
-      // The other tables still get their turn.
-      LOG.warn(
-          "gave up compacting {} after {} ms: {}",
-          table,
-          millisSince(started),
-          Database.firstLine(e));
-      backOff(table);
+      // A user's index that cannot be built again must not stop the collector.
+      boolean isUsual =
+          Database.isLockWait(e)
+              || QUERY_CANCELED.equals(e.getSQLState())
+              || UNDEFINED_TABLE.equals(e.getSQLState());
+      LOG.atLevel(insists || !isUsual ? Level.WARN : Level.DEBUG)
+          .log(
+              "gave up compacting {} after {} ms: {}",
+              part.name(),
+              millisSince(started),
+              Database.firstLine(e));
+      return Outcome.FAILED;
     } finally {
       session.execute(
           "RESET statement_timeout; RESET seq_page_cost; SELECT pg_advisory_unlock_all(); "
@@ -179,47 +290,37 @@ final class Compaction {
   }
 
   /**
-   * Pauses longer after each failed compaction. It blocked everyone for nothing, which must become
-   * rare, whatever the reason.
+   * Readers lock the parent first, and workers never. So the workers go on while this queues there
+   * behind a reader. {@code VACUUM} cannot follow another statement in a transaction.
    */
-  private void backOff(String table) {
-    pauseCompacting(table, pauseAfterFailure);
-    if (pauseAfterFailure.toHours() < 4) {
-      pauseAfterFailure = pauseAfterFailure.multipliedBy(2);
+  private String statement(Part part, Limits limits) throws SQLException {
+    Optional<String> index =
+        part.isUndo()
+            ? session.first(KEY_INDEX, row -> row.getString(1), part.name())
+            : Optional.empty();
+    if (index.isEmpty()) {
+      return "VACUUM FULL " + part.name();
     }
+    return "DO $$ BEGIN LOCK ONLY %s; SET LOCAL lock_timeout = %d; CLUSTER %s USING %s; END $$"
+        .formatted(
+            part.layout().versions(),
+            Math.min(limits.lockWait().toMillis(), WAIT_FOR_WORKERS.toMillis()),
+            part.name(),
+            Sql.name(index.get()));
   }
 
   private static long millisSince(long nanos) {
     return Duration.ofNanos(System.nanoTime() - nanos).toMillis();
   }
 
-  private String byIndex(String undo) throws SQLException {
-    return session
-        .first(KEY_INDEX, row -> row.getString(1), undo)
-        .map(name -> "CLUSTER " + undo + " USING " + Sql.name(name))
-        .orElse("VACUUM FULL " + undo);
-  }
-
-  private boolean isSparse(String undo, Limits limits) throws SQLException {
-    return session.queryBoolean(
-        IS_SPARSE.formatted(undo, limits.mostUndoRows(), PAGES_FOR_EACH_USED));
-  }
-
-  private boolean readersFinish(String table, Limits limits)
+  private boolean readersFinish(Part part, Limits limits)
       throws SQLException, InterruptedException {
     long end = System.nanoTime() + limits.watch().toNanos();
-    Set<String> left = readers(table);
+    Set<String> left = new HashSet<>(session.texts(READERS, part.name()));
     while (!left.isEmpty() && System.nanoTime() - end < 0) {
       Thread.sleep(POLL_MILLIS);
-      left.retainAll(readers(table));
+      left.retainAll(session.texts(READERS, part.name()));
     }
     return left.isEmpty();
-  }
-
-  private Set<String> readers(String table) throws SQLException {
-    return new HashSet<>(
-        session.texts(
-            "SELECT virtualtransaction FROM pg_locks WHERE relation = ?::regclass AND mode <> 'RowExclusiveLock'",
-            table));
   }
 }

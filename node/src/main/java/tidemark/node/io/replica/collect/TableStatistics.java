@@ -8,6 +8,8 @@ import tidemark.node.base.postgres.Session;
 /**
  * What the server has counted of one table of the storage, a second or so ago.
  *
+ * @param rows the live ones
+ * @param bytes without its indexes and TOAST table
  * @param plannedRows how many rows the planner takes it to have had when it was last measured
  */
 record TableStatistics(
@@ -21,16 +23,23 @@ record TableStatistics(
     long scans,
     boolean seemsEmpty,
     long plannedRows,
-    long changedSinceAnalyze) {
+    long changedSinceAnalyze,
+    long deadRows,
+    long toastBytes) {
 
   private static final String ALL =
       """
       SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_deleted(oid),
              pg_stat_get_live_tuples(oid), relpages * 8192::int8, substring(reloptions::text FROM 'fillfactor=(\\d+)')::int,
              pg_stat_get_numscans(oid), relpages > 1 AND reltuples < relpages, oid,
-             greatest(reltuples, 0)::int8, pg_stat_get_mod_since_analyze(oid)
-      FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
+             greatest(reltuples, 0)::int8, pg_stat_get_mod_since_analyze(oid), pg_stat_get_dead_tuples(oid),
+             (SELECT relpages * 8192::int8 FROM pg_class WHERE oid = c.reltoastrelid)
+      FROM pg_class c WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
       """;
+
+  long pages() {
+    return bytes / 8192;
+  }
 
   static Map<String, TableStatistics> byName(Session session) throws SQLException {
     Map<String, TableStatistics> all = new HashMap<>();
@@ -50,7 +59,9 @@ record TableStatistics(
                     row.getLong(8),
                     row.getBoolean(9),
                     row.getLong(11),
-                    row.getLong(12))));
+                    row.getLong(12),
+                    row.getLong(13),
+                    row.getLong(14))));
     return all;
   }
 }

@@ -80,6 +80,10 @@ final class GroupMigrator {
     return open.subList(0, throughLastEnd(open));
   }
 
+  Set<Integer> tablesChangedBy(List<SchemaChangeGroup.Member> group) {
+    return SchemaChangeGroup.changedTables(latest.source(), group);
+  }
+
   /** How many of the members belong to transactions that end among them. */
   private static int throughLastEnd(List<SchemaChangeGroup.Member> members) {
     int ended = members.size();

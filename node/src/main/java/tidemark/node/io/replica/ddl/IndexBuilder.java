@@ -37,15 +37,15 @@ public final class IndexBuilder {
   private Map<Integer, Table> tables = Map.of();
   private Set<String> seenIndexes = Set.of();
 
-  public IndexBuilder(Session session) throws SQLException {
+  public IndexBuilder(Session session, Optional<DeclaredIndexes.Backup> backup) throws Exception {
     this.session = session;
     session.execute("SET maintenance_work_mem = '256MB'");
     usersIndexes = new UsersIndexes(session);
-    declaredIndexes = new DeclaredIndexes(session);
+    declaredIndexes = new DeclaredIndexes(session, backup);
     catalogVersions = new CatalogVersions(session);
   }
 
-  public void run() throws SQLException, InterruptedException {
+  public void run() throws Exception {
     while (true) {
       followCatalog();
       followExtensions();

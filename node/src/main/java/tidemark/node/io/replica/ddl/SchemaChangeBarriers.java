@@ -2,6 +2,7 @@ package tidemark.node.io.replica.ddl;
 
 import java.sql.Array;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
+import tidemark.core.apply.PendingChange;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.ddl.SchemaChangeGroup;
@@ -41,9 +44,9 @@ public final class SchemaChangeBarriers {
   private static final Logger LOG = LoggerFactory.getLogger(SchemaChangeBarriers.class);
 
   private static final int TABLES_NAMED = 3;
+  private static final long LONGEST_YIELD_NANOS = Duration.ofMillis(80).toNanos();
 
-  private static final String BARRIER_STATE =
-      Sql.load(SchemaChangeBarriers.class, "barrier-state.sql");
+  static final String BARRIER_STATE = Sql.load(SchemaChangeBarriers.class, "barrier-state.sql");
 
   public static final String ARRIVE =
       "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[], ?::int4[]) ON"
@@ -66,6 +69,10 @@ public final class SchemaChangeBarriers {
   public record Current(
       long number, Catalog catalog, Map<Integer, Table> tables, Map<Integer, Lsn> quarantined) {}
 
+  /** The last commit whose schema changes this node has made. */
+  private record Made(Lsn commit, long yieldUntilNanos) {}
+
+  private volatile Made lastMade = new Made(Lsn.MAX, 0);
   private final boolean behindHead;
   private final BiFunction<SchemaChange.Redefined, Lsn, String> earlyGrants;
   private final ReaderEviction eviction;
@@ -97,9 +104,19 @@ public final class SchemaChangeBarriers {
   /** {@code earlyGrants} gives the statement that a single server runs for each report. */
   public SchemaChangeBarriers(
       Config config, Copy copy, BiFunction<SchemaChange.Redefined, Lsn, String> earlyGrants) {
+    this(
+        copy.behindHead(),
+        new ReaderEviction(Database.replica(copy.uri()), config.apply().evictAfter()),
+        earlyGrants);
+  }
+
+  SchemaChangeBarriers(
+      boolean behindHead,
+      ReaderEviction eviction,
+      BiFunction<SchemaChange.Redefined, Lsn, String> earlyGrants) {
+    this.behindHead = behindHead;
+    this.eviction = eviction;
     this.earlyGrants = earlyGrants;
-    behindHead = copy.behindHead();
-    eviction = new ReaderEviction(Database.replica(copy.uri()), config.apply().evictAfter());
   }
 
   public Current current() {
@@ -164,8 +181,13 @@ public final class SchemaChangeBarriers {
             step ->
                 step instanceof StagedChanges.Arrive
                     || step instanceof StagedChanges.MakeSchemaChange)) {
-      stateCache.invalidate(System.nanoTime());
+      forgetState();
     }
+  }
+
+  /** Called when a channel of this node may have arrived at a barrier. */
+  public void forgetState() {
+    stateCache.invalidate(System.nanoTime());
   }
 
   private static BarrierArrivals lookUp(Session session, long barrier) throws SQLException {
@@ -183,11 +205,18 @@ public final class SchemaChangeBarriers {
         .orElseThrow();
   }
 
-  /** Runs in the transaction of a worker that has proved that it has not been replaced. */
-  public void applySchemaChange(Session session, StagedChanges.MakeSchemaChange step)
+  /**
+   * Runs in the transaction of a worker that has proved that it has not been replaced.
+   *
+   * @param began is told if other connections may write meanwhile, and has to end that
+   */
+  public void applySchemaChange(
+      Session session, StagedChanges.MakeSchemaChange step, Consumer<PendingChange> began)
       throws SQLException {
-    session.execute(ReaderEviction.SHORT_LOCK_TIMEOUT + "; " + CatalogVersions.EXCLUSIVELY);
     StagedChanges.Barrier first = step.run().get(0);
+    letPublisherPass(session, first.commit());
+    session.execute(ReaderEviction.SHORT_LOCK_TIMEOUT + "; " + CatalogVersions.EXCLUSIVELY);
+    long beganNanos = System.nanoTime();
     BarrierArrivals arrivals = lookUp(session, first.name());
     if (!arrivals.over().isEmpty() || arrivals.commonRunLength() == 0) {
       return; // One server that holds several shards' channels gets the schema change on each first
@@ -203,7 +232,7 @@ public final class SchemaChangeBarriers {
       Scope evicting = eviction.clearWayFor(session);
       inProgress = first.name();
       try (evicting) {
-        made += keepRecords(session, rest, migrate(session, rest));
+        made += keepRecords(session, rest, migrate(session, run, made, began));
       } finally {
         inProgress = 0;
       }
@@ -215,6 +244,27 @@ public final class SchemaChangeBarriers {
           END_BARRIER,
           (Object) run.stream().limit(made).mapToLong(StagedChanges.Barrier::name).toArray());
       groupLimit.updateAndGet(limit -> (int) Math.min(Integer.MAX_VALUE, 2L * limit));
+      long now = System.nanoTime();
+      lastMade =
+          new Made(
+              run.get(made - 1).commit(),
+              now + Math.min(LONGEST_YIELD_NANOS, (now - beganNanos) / 2));
+    }
+  }
+
+  /**
+   * A single server needs the lock of schema changes to publish one. If the next took that first,
+   * the commits between the two would wait for it as well.
+   */
+  private void letPublisherPass(Session session, Lsn next) throws SQLException {
+    Made last = lastMade;
+    while (!behindHead
+        && !last.commit().covers(next)
+        && last.yieldUntilNanos() - System.nanoTime() > 0
+        && session.queryBoolean(
+            "SELECT lsn < ? FROM tidemark.consistent ORDER BY writer DESC LIMIT 1",
+            last.commit().bits())) {
+      session.call("SELECT pg_sleep(0.001)");
     }
   }
 
@@ -272,24 +322,37 @@ public final class SchemaChangeBarriers {
     return (schemaChange.command() + " " + String.join(", ", tables)).strip();
   }
 
-  /** Returns how many of the schema changes it has finished. */
-  private int migrate(Session session, List<StagedChanges.Barrier> run) throws SQLException {
-    int made = run.size() > 1 ? migrateTogether(session, run) : 0;
+  /** Returns how many schema changes it has finished, after the {@code done} first ones. */
+  private int migrate(
+      Session session, List<StagedChanges.Barrier> run, int done, Consumer<PendingChange> began)
+      throws SQLException {
+    int made = run.size() - done > 1 ? migrateTogether(session, run, done, began) : 0;
     if (made > 0) {
       return made;
     }
-    return migrateAlone(session, read(run.get(0)), run.get(0).commit()) ? 1 : 0;
+    return migrateAlone(session, read(run.get(done)), run.get(done).commit()) ? 1 : 0;
   }
 
   /**
    * What fails here is rolled back. Applying the change alone then finds the cause, and deals with
    * it.
    */
-  private int migrateTogether(Session session, List<StagedChanges.Barrier> run)
+  private int migrateTogether(
+      Session session, List<StagedChanges.Barrier> run, int done, Consumer<PendingChange> began)
       throws SQLException {
     GroupMigrator migrator = new GroupMigrator(session, behindHead);
-    List<SchemaChangeGroup.Member> group = migrator.groupFrom(run);
-    if (!group.isEmpty() && !migrator.tryToMake(group)) {
+    List<SchemaChangeGroup.Member> group = migrator.groupFrom(run.subList(done, run.size()));
+    if (group.isEmpty()) {
+      return 0;
+    }
+    PendingChange pending =
+        new PendingChange(
+            run.subList(0, done + group.size()),
+            migrator.tablesChangedBy(group),
+            group.get(group.size() - 1).outcome().catalog());
+    began.accept(pending);
+    if (!migrator.tryToMake(group)) {
+      pending.end(false);
       groupLimit.set(1);
       return 0;
     }

@@ -118,7 +118,7 @@ final class StorageMigration {
     FreedColumns.Earlier takenByTypes =
         behindHead ? FreedColumns.Earlier.NONE : new FreedNames(session).releaseForTypes(diff);
     if (!behindHead) {
-      Attachments.note(session, diff, retired.since());
+      Attachments.note(session, diff, retired.since(), table -> new TableLayout(table).versions());
     }
     settleTags(diff);
     retired.changeTypes(diff, steps);
@@ -130,8 +130,8 @@ final class StorageMigration {
         continue;
       }
       if (before.containsKey(id)) {
-        retire(new TableLayout(before.get(id)), !behindHead && !after.containsKey(id));
-      } else if (!behindHead) {
+        retire(new TableLayout(before.get(id)), !after.containsKey(id));
+      } else {
         steps.add(FINISH_RETIRING.formatted(id), "");
       }
       if (after.containsKey(id)) {
@@ -192,15 +192,18 @@ final class StorageMigration {
     }
     Lsn since = retired.since();
     List<String> all = new ArrayList<>();
+    List<String> ofDropped = new ArrayList<>();
     for (Table table : diff.before().tables()) {
       if (changed.contains(table.id())) {
         if (changesViews && behindHead) {
-          all.add(new ShardView(table).endingAt(since));
+          (diff.after().table(table.id()).isEmpty() ? ofDropped : all)
+              .add(new ShardView(table).endingAt(since));
         }
         all.add(new TableLayout(table).routines().drop());
       }
     }
     all.add(script);
+    all.addAll(ofDropped);
     for (Table table : diff.after().tables()) {
       StoragePolicy policy = new StoragePolicy(table, diff.after());
       if (changed.contains(table.id())

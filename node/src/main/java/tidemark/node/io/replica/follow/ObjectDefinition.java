@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.DefinitionPrinter;
 import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.Definitions.Binding;
@@ -212,9 +213,9 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
             .map(each -> List.of(each.arguments(), each.result()))
             .findFirst()
             .orElse(List.of()),
-        first(LANGUAGE, printed).map(SqlText::unquoted).findFirst().orElse(""),
+        first(LANGUAGE, printed).map(Sql::unquoted).findFirst().orElse(""),
         bindings(Binding.Form.USE)
-            .map(use -> SqlText.unquoted(use.name()))
+            .map(use -> Sql.unquoted(use.name()))
             .distinct()
             .sorted()
             .toList(),
@@ -299,7 +300,7 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
     for (List<String> grant :
         sql(Stage.GRANT).flatMap(each -> SqlText.find(GRANT, each)).toList()) {
       first(READING, grant.get(0))
-          .forEach(column -> grants.add(new Grant(role(grant.get(1)), SqlText.unquoted(column))));
+          .forEach(column -> grants.add(new Grant(role(grant.get(1)), Sql.unquoted(column))));
     }
     return grants.stream()
         .distinct()
@@ -339,6 +340,6 @@ record ObjectDefinition(Name name, List<Statement> statements, List<Binding> bin
   }
 
   private static String role(String printed) {
-    return printed.equals("PUBLIC") ? EVERYONE : SqlText.unquoted(printed);
+    return printed.equals("PUBLIC") ? EVERYONE : Sql.unquoted(printed);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.PrivateObjects;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.view.Attachments;
 import tidemark.node.io.replica.view.FreedColumns;
 import tidemark.node.io.replica.view.FreedNames;
 import tidemark.node.io.replica.view.ReaderSchema;
@@ -100,13 +102,33 @@ public record HeadLayout(
     ReaderViews views = new ReaderViews(diff);
     FreedColumns.Earlier earlier = views.reclaimFreedNames(session);
     FreedColumns.Earlier takenByTypes = new FreedNames(session).releaseForTypes(diff);
+    Attachments.note(session, diff, since, member -> keepDeparted(session, member, since));
+    views.keepEarlierMembers(session, id -> since);
+    views.leaveParentsToTheirReaders(session);
     views.lock(session);
     views.freeNames(session);
     session.execute(steps(diff, views, since).forward());
     views.reattachDependents(session);
     views.holdFreedNames(session, earlier, since);
     new FreedColumns(session).cover(takenByTypes, since);
+    session.call("SELECT tidemark_data.drop_spent()");
     RetiredObjects.sweep(session, Lsn.MAX, List.of(), Integer.MAX_VALUE, List.of());
+  }
+
+  /**
+   * Makes foreign tables through which a parent shows a member at the LSNs before it left, whatever
+   * becomes of that table. They are dropped once no view uses them.
+   */
+  private String keepDeparted(Session session, Table member, Lsn until) throws SQLException {
+    String name = "tidemark_data.departed_%d_%s".formatted(until.bits(), member.oid());
+    if (!session.hasRelation(name)) {
+      UnaryOperator<String> names = kind -> kind.equals("versions") ? name : name + "_" + kind;
+      session.execute(
+          "%s; %s; INSERT INTO tidemark_data.spent (relation) VALUES ('%s')"
+              .formatted(
+                  table(member, names), PrivateObjects.relations(objects(member, names)), name));
+    }
+    return name;
   }
 
   public ReversibleScript steps(CatalogDiff diff, ReaderViews views, Lsn since) {
@@ -116,16 +138,23 @@ public record HeadLayout(
     for (Table table : diff.before().tables()) {
       if (changed.contains(table.id())) {
         remotes(table).forEach(remote -> steps.add(new TableView(table).dropPortion(remote), ""));
-        // Views that are changed in place rest on them until then.
-        retired.retire("TABLE", table.id(), objects(new TableLayout(table)), steps);
+        TableLayout layout = new TableLayout(table);
+        if (diff.after().table(table.id()).isEmpty()) {
+          steps.add(
+              "SELECT tidemark_data.spend_table(to_regclass('%s'))".formatted(layout.versions()),
+              "");
+        } else {
+          // Views that are changed in place rest on them until then.
+          retired.retire("TABLE", table.id(), objects(table, layout::object), steps);
+        }
       }
     }
     retired.changeTypes(diff, steps);
     for (Table table : diff.after().tables()) {
       if (changed.contains(table.id())) {
         TableLayout layout = new TableLayout(table);
-        steps.add(TrustedNames.inTypesOf(table.allColumns()) + table(layout), "");
-        steps.add(PrivateObjects.relations(objects(layout)), "");
+        steps.add(table(table, layout::object), "");
+        steps.add(PrivateObjects.relations(objects(table, layout::object)), "");
         portions(table, views, since).forEach(portion -> steps.add(portion, ""));
       }
     }
@@ -145,10 +174,10 @@ public record HeadLayout(
     return guard() + "\n" + Sql.load(HeadLayout.class, "no-remote-join.sql");
   }
 
-  private List<String> objects(TableLayout layout) {
-    return Stream.concat(Stream.of("versions"), remotes(layout.table()).stream())
+  private List<String> objects(Table table, UnaryOperator<String> names) {
+    return Stream.concat(Stream.of("versions"), remotes(table).stream())
         .distinct()
-        .map(layout::object)
+        .map(names)
         .toList();
   }
 
@@ -165,49 +194,47 @@ public record HeadLayout(
 
   /**
    * A table that is split over channels is partitioned by the hash that routed its rows, so a key
-   * leads to one shard.
+   * leads to one shard. {@code names} gives each kind of object its name.
    */
-  private String table(TableLayout layout) {
-    Table table = layout.table();
+  private String table(Table table, UnaryOperator<String> names) {
     List<Integer> slices = plan.slicesOf(table);
     String columns = "(" + new ShardView(table).columnDefinitions() + ")";
     List<String> script = new ArrayList<>();
     if (!isSliced(table)) {
       script.add(
           "CREATE FOREIGN TABLE "
-              + layout.versions()
+              + names.apply("versions")
               + " "
               + columns
-              + remote(layout, slices.get(0)));
+              + remote(table, slices.get(0)));
     } else {
       String key =
           Arrays.stream(PartitionHash.hashedColumns(table))
               .mapToObj(position -> Sql.name(table.columns().get(position).name()))
               .collect(Collectors.joining(", "));
       script.add(
-          "CREATE TABLE %s %s PARTITION BY HASH (%s)".formatted(layout.versions(), columns, key));
+          "CREATE TABLE %s %s PARTITION BY HASH (%s)"
+              .formatted(names.apply("versions"), columns, key));
       for (int shard = 0; shard < site.shards(); shard++) {
         script.add(
             "CREATE FOREIGN TABLE %s PARTITION OF %s FOR VALUES WITH (MODULUS %d, REMAINDER %d)%s"
                 .formatted(
-                    layout.object("on" + shard),
-                    layout.versions(),
+                    names.apply("on" + shard),
+                    names.apply("versions"),
                     site.shards(),
                     shard,
-                    remote(layout, shard)));
+                    remote(table, shard)));
       }
     }
-
-    return String.join(";\n", script);
+    return TrustedNames.inTypesOf(table.allColumns()) + String.join(";\n", script);
   }
 
   private static String guard() {
     return Sql.load(HeadLayout.class, "shard-guard.sql");
   }
 
-  private String remote(TableLayout layout, int channel) {
+  private String remote(Table table, int channel) {
     return " SERVER %s OPTIONS (schema_name 'tidemark_data', table_name '%s')"
-        .formatted(
-            ForeignServer.nameOf(channel % site.shards()), new ShardView(layout.table()).name());
+        .formatted(ForeignServer.nameOf(channel % site.shards()), new ShardView(table).name());
   }
 }

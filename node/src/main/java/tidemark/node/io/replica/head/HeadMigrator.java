@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidemark.core.ddl.CatalogSteps;
 import tidemark.core.ddl.Survivors;
@@ -15,11 +14,11 @@ import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
-import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LockBudget;
+import tidemark.node.io.replica.head.HeadCatalog.Stored;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.ContainedChange;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -42,23 +41,17 @@ final class HeadMigrator {
     ALL
   }
 
-  /** {@code resyncedAt} is the LSN of the last resync of all tables that the head has met. */
-  private record Stored(Catalog held, Catalog source, Lsn since, Lsn resyncedAt) {
-    Stored map(UnaryOperator<Catalog> change) {
-      return new Stored(change.apply(held), change.apply(source), since, resyncedAt);
-    }
-
-    boolean precedesResync() {
-      return !since.covers(resyncedAt);
-    }
-  }
+  /** The script for more can take a gate longer to write than a head waits for an idle one. */
+  private static final int FEW_FOREIGN_TABLES = 100;
 
   private final Session session;
   private final HeadLayout layout;
+  private final HeadCatalog own;
   private final QuarantineTable quarantine;
   private CatalogDiff attempted = new CatalogDiff(Catalog.EMPTY, Catalog.EMPTY, Set.of());
 
-  HeadMigrator(Session session, HeadLayout layout) {
+  HeadMigrator(Session session, HeadLayout layout, HeadCatalog own) {
+    this.own = own;
     this.session = session;
     this.layout = layout;
     quarantine = new QuarantineTable(session);
@@ -77,11 +70,11 @@ final class HeadMigrator {
    */
   Progress follow(CatalogVersions.Entry catalogNumber, Progress goal, boolean retry)
       throws SQLException {
-    Optional<Stored> older = storedUpTo(catalogNumber.since());
+    Optional<Stored> older = own.upTo(catalogNumber.since());
     if (older.isEmpty()) {
       if (retry) {
         // A site that waits for the quarantined relations stays below the catalog that has them.
-        Stored later = storedUpTo(Lsn.MAX).orElseThrow();
+        Stored later = own.upTo(Lsn.MAX).orElseThrow();
         follow(new CatalogVersions.Entry(0, later.since(), later.source()), Progress.ALL, true);
       }
       return Progress.ALL;
@@ -118,7 +111,7 @@ final class HeadMigrator {
       next = steps.advancing(independent.subList(0, most));
     }
     ReducedCatalog made = step(stored, next, catalogNumber.since(), retry);
-    store(made, last ? catalogNumber.since() : stored.since());
+    own.write(stored.after(made, last ? catalogNumber.since() : stored.since()));
     if (!last) {
       return Progress.SOME_TABLES;
     }
@@ -134,7 +127,7 @@ final class HeadMigrator {
       int most = LockBudget.tablesOnHead(session, layout.site().shards());
       ReducedCatalog made =
           step(old, survivors.droppingOthers(old.source(), most), entry.since(), false);
-      store(made, old.since());
+      own.write(old.after(made, old.since()));
       new FormerViews(session).forgetAllBut(survivors);
       return Progress.SOME_TABLES;
     }
@@ -152,14 +145,6 @@ final class HeadMigrator {
     return made;
   }
 
-  private void store(ReducedCatalog made, Lsn since) throws SQLException {
-    session.call(
-        "UPDATE tidemark_data.head SET since = ?, catalog = ?, source = ?, lags = false",
-        since.bits(),
-        Json.write(made.held()),
-        made.source().equals(made.held()) ? "" : Json.write(made.source()));
-  }
-
   /**
    * For a head that has followed this catalog or a later one: the relations whose views would be
    * wrong at this catalog's LSNs.
@@ -169,7 +154,7 @@ final class HeadMigrator {
         "SELECT since <= ? FROM tidemark_data.head", catalogNumber.since().bits())) {
       return Set.of();
     }
-    Catalog later = storedUpTo(Lsn.MAX).orElseThrow().source();
+    Catalog later = own.upTo(Lsn.MAX).orElseThrow().source();
     return new CatalogDiff(catalogNumber.source(), later, Set.of()).views();
   }
 
@@ -190,7 +175,7 @@ final class HeadMigrator {
   private void keepNamesOfAbsent() throws SQLException {
     List<QuarantinedRelation> quarantined = quarantine.inForce();
     if (!quarantined.isEmpty()) {
-      Stored stored = storedUpTo(Lsn.MAX).orElseThrow();
+      Stored stored = own.upTo(Lsn.MAX).orElseThrow();
       new PlaceholderViews(session)
           .createOnHeadForAbsent(
               ReducedCatalog.of(stored.source(), stored.held(), quarantined),
@@ -205,10 +190,10 @@ final class HeadMigrator {
    * the lock table has room for.
    */
   Optional<Set<Integer>> lagBehind(Catalog catalog) throws SQLException {
-    Catalog own = storedUpTo(Lsn.MAX).orElseThrow().source();
-    Set<Integer> differing = new TreeSet<>(new CatalogDiff(own, catalog, Set.of()).views());
+    Catalog kept = own.upTo(Lsn.MAX).orElseThrow().source();
+    Set<Integer> differing = new TreeSet<>(new CatalogDiff(kept, catalog, Set.of()).views());
     // Only in this direction does an enum with a new label differ.
-    differing.addAll(new CatalogDiff(catalog, own, Set.of()).views());
+    differing.addAll(new CatalogDiff(catalog, kept, Set.of()).views());
     List<Table> candidates = differingOrHidden(catalog, differing);
     // Each has its placeholder dropped, and made again.
     if (candidates.size() > LockBudget.placeholders(session) / 2) {
@@ -257,25 +242,12 @@ final class HeadMigrator {
     ContainedChange.Ddl ddl =
         target -> {
           attempted = new CatalogDiff(held, target.held(), Set.of());
+          if (attempted.tables().size() * layout.site().shards() > FEW_FOREIGN_TABLES) {
+            session.execute("SET LOCAL idle_in_transaction_session_timeout = '30s'");
+          }
           layout.follow(session, attempted, since);
         };
     return new ContainedChange(session, ddl)
         .make(wanted, held, () -> new CatalogDiff(held, wanted.held(), Set.of()).views());
-  }
-
-  private Optional<Stored> storedUpTo(Lsn lsn) throws SQLException {
-    return session.first(
-        "SELECT catalog, source, since, resynced_at FROM tidemark_data.head WHERE since <= ? FOR"
-            + " UPDATE",
-        row -> {
-          Catalog held = Json.read(row.getString(1), Catalog.class);
-          String source = row.getString(2);
-          return new Stored(
-              held,
-              source.isEmpty() ? held : Json.read(source, Catalog.class),
-              new Lsn(row.getLong(3)),
-              new Lsn(row.getLong(4)));
-        },
-        lsn.bits());
   }
 }

@@ -80,6 +80,10 @@ public final class HeadRenewal implements Renewal {
     Map<Integer, Lsn> since = floors.ofReaders(catalog, relations);
     ReaderViews views = new ReaderViews(CatalogDiff.ofViews(catalog, since.keySet()));
     views.lock(session);
+    // The new views know nothing of the members that have come and gone.
+    session.call(
+        "DELETE FROM tidemark_data.attached WHERE parent = ANY (?)",
+        since.keySet().stream().mapToInt(Integer::intValue).toArray());
     views.freeNames(session);
     for (Table table : catalog.tables()) {
       if (since.containsKey(table.id())) {

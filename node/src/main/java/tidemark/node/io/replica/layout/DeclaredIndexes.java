@@ -3,6 +3,7 @@ package tidemark.node.io.replica.layout;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ParentTable;
 import tidemark.node.Json;
@@ -14,27 +15,58 @@ import tidemark.node.base.postgres.Sql;
  * any refill. It leaves those that are missing to {@link UsersIndexes}.
  */
 public final class DeclaredIndexes {
-  private record Declared(int relation, String definition) {}
+  /** A row of {@code tidemark_data.declared_indexes}. */
+  public record Declared(int relation, String definition) {}
+
+  /** Where the declarations outlast the server's disk. */
+  public interface Backup {
+    List<Declared> read() throws Exception;
+
+    void write(List<Declared> indexes) throws Exception;
+  }
+
+  /** Tells a table from which all declarations were dropped from one that is new. */
+  private static final String MARK_AS_USED =
+      "COMMENT ON TABLE tidemark_data.declared_indexes IS 'It has had declarations.'";
 
   private record OnTable(int relation, String definition, boolean undo) {}
 
   private final Session session;
+  private final Optional<Backup> backup;
   private List<Declared> seen = List.of();
   private long seenCatalog = -1;
 
-  public DeclaredIndexes(Session session) {
+  /** A new database first gets what the backup has. */
+  public DeclaredIndexes(Session session, Optional<Backup> backup) throws Exception {
     this.session = session;
+    this.backup = backup;
+    if (backup.isPresent() && !hasHadDeclarations()) {
+      session.call(
+          "INSERT INTO tidemark_data.declared_indexes SELECT * FROM json_to_recordset(?::json) given(relation int4, definition text) ON CONFLICT DO NOTHING",
+          Json.write(backup.get().read()));
+    }
+  }
+
+  private boolean hasHadDeclarations() throws SQLException {
+    return session.queryBoolean(
+        "SELECT obj_description('tidemark_data.declared_indexes'::regclass, 'pg_class') IS NOT NULL");
   }
 
   /** Outside any transaction. */
-  public void reconcile(Catalog catalog, long catalogNumber) throws SQLException {
+  public void reconcile(Catalog catalog, long catalogNumber) throws Exception {
     List<Declared> declared =
         session.list(
-            "TABLE tidemark_data.declared_indexes",
+            "TABLE tidemark_data.declared_indexes ORDER BY 1, 2",
             row -> new Declared(row.getInt(1), row.getString(2)));
     if (declared.equals(seen)
         && (catalogNumber == seenCatalog || (declared.isEmpty() && seenCatalog >= 0))) {
       return;
+    }
+    if (backup.isPresent() && (seenCatalog < 0 || !declared.equals(seen))) {
+      if (!declared.isEmpty() && !hasHadDeclarations()) {
+        session.execute(MARK_AS_USED);
+      }
+      backup.get().write(declared);
     }
     List<OnTable> onTables = new ArrayList<>();
     for (Declared index : declared) {

@@ -97,14 +97,8 @@ public final class TrustedNames {
     return "('%s', %s, %s, %s)"
         .formatted(
             kind,
-            Sql.literal(unquoted(schema)),
-            Sql.literal(unquoted(name)),
+            Sql.literal(Sql.unquoted(schema)),
+            Sql.literal(Sql.unquoted(name)),
             Sql.literal(signature));
-  }
-
-  private static String unquoted(String name) {
-    return name.startsWith("\"")
-        ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
-        : name;
   }
 }

@@ -14,6 +14,7 @@ import tidemark.core.cutoff.KeptLsns;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.PageRanges;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.TableLayout;
@@ -50,6 +51,7 @@ public final class TagCollector {
    * @param kept has to be complete up to {@code floor}
    */
   public List<String> collect(Catalog catalog, Lsn floor, KeptLsns kept) throws SQLException {
+    SpentChunks.collect(session);
     List<Range> ranges =
         new ArrayList<>(
             session.list(
@@ -72,10 +74,12 @@ public final class TagCollector {
         return changed; // The catalog is out of date.
       }
       TableLayout layout = new TableLayout(table.get());
-      session.execute(
-          "DELETE FROM %s WHERE _tm_to >= %d AND _tm_to <@ %s::int8multirange AND %s"
+      PageRanges.deleteInSteps(
+          session,
+          layout.undo(),
+          0,
+          "_tm_to >= %d AND _tm_to <@ %s::int8multirange AND %s"
               .formatted(
-                  layout.undo(),
                   TagRange.LOWEST_TAG,
                   Sql.literal(tags.getValue()),
                   new KeptVersions(table.get(), kept).isUnneeded()));

@@ -2,6 +2,7 @@ package tidemark.node.io.replica.view;
 
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +14,11 @@ import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.layout.CatalogDiff;
-import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * The members that a parent on a single server has gained and lost since it last changed in any
- * other way. Its view shows each for the LSNs at which it was a member. So it goes on answering
- * until the change is published, and older snapshots after that.
+ * The members that a parent has gained and lost since it last changed in any other way. Its view
+ * shows each for the LSNs at which it was a member. So it goes on answering until the change is
+ * published, and older snapshots after that.
  *
  * @param floor the lowest LSN that the view can show
  */
@@ -29,20 +29,28 @@ public record Attachments(Lsn floor, List<Member> members) {
    * A row of {@code tidemark_data.attached}.
    *
    * @param until zero while it is a member
+   * @param versions the name that the table in {@code storage} has now
    */
-  record Member(int id, Lsn since, Lsn until, String within, String storage) {}
+  record Member(int id, Lsn since, Lsn until, String within, String storage, String versions) {}
 
   /** A member that is about to leave, with the condition that its rows meet. */
   private record Leaving(int member, String versions, String within) {}
 
+  /** Where the versions of a member that is about to leave will be found. */
+  @FunctionalInterface
+  public interface Storage {
+    String of(Table member) throws SQLException;
+  }
+
   /** Records what a commit does to the parents. It comes before the storage is changed. */
-  public static void note(Session session, CatalogDiff diff, Lsn commit) throws SQLException {
+  public static void note(Session session, CatalogDiff diff, Lsn commit, Storage storage)
+      throws SQLException {
     Map<Integer, ParentTable> earlier = new HashMap<>();
     diff.before().parents().forEach(parent -> earlier.put(parent.id(), parent));
     for (ParentTable parent : diff.after().parents()) {
       if (diff.views().contains(parent.id())) {
         ParentTable before = earlier.get(parent.id());
-        if (before == null || !noteMembers(session, diff, before, parent, commit)) {
+        if (before == null || !noteMembers(session, diff, before, parent, commit, storage)) {
           session.call("SELECT tidemark_data.raise_floor(?, ?)", parent.id(), commit.bits());
         }
       }
@@ -51,7 +59,12 @@ public record Attachments(Lsn floor, List<Member> members) {
 
   /** Returns false if more has happened to the parent than that members came and went. */
   private static boolean noteMembers(
-      Session session, CatalogDiff diff, ParentTable before, ParentTable after, Lsn commit)
+      Session session,
+      CatalogDiff diff,
+      ParentTable before,
+      ParentTable after,
+      Lsn commit,
+      Storage storage)
       throws SQLException {
     int id = after.id();
     if (!after.withOnly(before.members()).equals(before.withOnly(after.members()))
@@ -77,15 +90,11 @@ public record Attachments(Lsn floor, List<Member> members) {
                     || !table.virtualExpressions().isEmpty())) {
       return false;
     }
-    List<Leaving> leaving =
-        lost.stream()
-            .map(
-                table ->
-                    new Leaving(
-                        table.id(),
-                        new TableLayout(table).versions(),
-                        ParentView.within(before, table.id())))
-            .toList();
+    List<Leaving> leaving = new ArrayList<>();
+    for (Table table : lost) {
+      leaving.add(
+          new Leaving(table.id(), storage.of(table), ParentView.within(before, table.id())));
+    }
     return session.queryBoolean(
         "SELECT tidemark_data.change_members(?, ?, ?, ?, ?::jsonb, ?)",
         id,
@@ -104,14 +113,15 @@ public record Attachments(Lsn floor, List<Member> members) {
   static Optional<Attachments> of(Session session, int parent, Lsn commit) throws SQLException {
     List<Member> rows =
         session.list(
-            "SELECT member, since, until, within, storage FROM tidemark_data.attachments(?, ?)",
+            "SELECT member, since, until, within, storage, (storage ->> 'versions')::oid::regclass FROM tidemark_data.attachments(?, ?)",
             row ->
                 new Member(
                     row.getInt(1),
                     new Lsn(row.getLong(2)),
                     new Lsn(row.getLong(3)),
                     row.getString(4),
-                    row.getString(5)),
+                    row.getString(5),
+                    row.getString(6)),
             parent,
             commit.bits());
     return rows.stream()

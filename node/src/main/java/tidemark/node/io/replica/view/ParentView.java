@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -39,28 +41,63 @@ record ParentView(ParentTable parent, Catalog catalog, Attachments attached) {
             .filter(table -> members.contains(table.id()))
             .map(TableLayout::new)
             .toList();
-    ViewConditions own = conditions.and(notOnly());
+    ViewConditions own =
+        conditions.and(notOnly() + (conditions.isOnHead() ? plannedMembers(tables) : ""));
+    Optional<PartitionGroups> groups =
+        conditions.isOnHead() || tables.isEmpty()
+            ? Optional.empty()
+            : PartitionGroups.of(parent, catalog);
+    Predicate<TableLayout> isGrouped = member -> groups.filter(it -> it.has(member)).isPresent();
     String union =
-        tables.isEmpty() ? neverCurrent() : union(tables, selected, conditions.isOnHead());
+        tables.isEmpty()
+            ? neverCurrent()
+            : union(tables, isGrouped, selected, conditions.isOnHead());
+    String grouping = "";
+    if (groups.isPresent()) {
+      String root = groups.get().newRoot();
+      String declared =
+          declarations() + "_tm_from int8, _tm_to int8, _tm_within bool, _tm_attached int8";
+      grouping =
+          groups
+              .get()
+              .create(
+                  root,
+                  selected.stream().map(Sql::name).collect(Collectors.joining(", ")),
+                  declared,
+                  tables,
+                  member ->
+                      branch(
+                          member,
+                          selected,
+                          within(parent, member.table().id()),
+                          member.versions()));
+      union = groups.get().branch(root, declared) + " UNION ALL " + union;
+    }
     return TrustedNames.inTypesOf(parent.columns())
+        + grouping
         + (tables.isEmpty() ? own.withoutShards() : own.and(OWN_ROWS))
             .view(
                 Sql.name(parent.schema()),
                 Sql.name(parent),
                 names,
                 Sql::name,
-                "(" + union + ") versions");
+                "(" + union + ") versions")
+        + (conditions.isOnHead() ? "" : PartitionGroups.dropUnused(parent));
   }
 
   /**
    * If the planner could exclude every branch, it would drop the guards too. So one has no bound:
    * on a head the first, whose shards check the LSN, and otherwise one more that is never scanned.
    */
-  private String union(List<TableLayout> members, List<String> selected, boolean onHead) {
+  private String union(
+      List<TableLayout> members,
+      Predicate<TableLayout> isGrouped,
+      List<String> selected,
+      boolean onHead) {
     List<String> branches = new ArrayList<>();
     TableLayout first = members.get(0);
     boolean keepsFirst = onHead || members.size() == 1;
-    for (TableLayout member : members) {
+    for (TableLayout member : members.stream().filter(isGrouped.negate()).toList()) {
       String within =
           keepsFirst && branches.isEmpty() ? "true" : within(parent, member.table().id());
       branches.add(branch(member, selected, within, member.versions()));
@@ -70,7 +107,8 @@ record ParentView(ParentTable parent, Catalog catalog, Attachments attached) {
     }
     attached.members().stream()
         .filter(member -> !member.until().equals(Lsn.ZERO))
-        .forEach(member -> branches.add(departed(member)));
+        .forEach(
+            member -> branches.add(onHead ? departedOnHead(member, selected) : departed(member)));
     return String.join(" UNION ALL ", branches);
   }
 
@@ -88,6 +126,40 @@ record ParentView(ParentTable parent, Catalog catalog, Attachments attached) {
             Sql.literal(member.storage()),
             declarations(),
             member.until().bits());
+  }
+
+  /** It has foreign tables of its own, which are planned only for a reader below its last LSN. */
+  private static String departedOnHead(Attachments.Member member, List<String> selected) {
+    return ("SELECT %s, %s AND tidemark_data.lsn_planning() < '%d'::int8 AND (SELECT tidemark.lsn()) < '%3$d'::int8 AS _tm_within,"
+            + " '%d'::int8 AS _tm_attached FROM %s _tm_departed")
+        .formatted(
+            selected.stream().map(Sql::name).collect(Collectors.joining(", ")),
+            member.within(),
+            member.until().bits(),
+            member.since().bits(),
+            member.versions());
+  }
+
+  /** See {@code departed-on-head.sql}. */
+  private String plannedMembers(List<TableLayout> present) {
+    List<String> tables = new ArrayList<>();
+    List<Long> lsns = new ArrayList<>();
+    List<Boolean> hasLeft = new ArrayList<>();
+    for (Attachments.Member member :
+        present.isEmpty() ? List.<Attachments.Member>of() : attached.members()) {
+      boolean left = !member.until().equals(Lsn.ZERO);
+      tables.add(
+          Sql.literal(
+              left
+                  ? member.versions()
+                  : new TableLayout(catalog.table(member.id()).orElseThrow()).versions()));
+      lsns.add((left ? member.until() : member.since()).bits());
+      hasLeft.add(left);
+    }
+    return tables.isEmpty()
+        ? ""
+        : "AND (SELECT tidemark.readable(%1$s, tidemark_data.members_planning(%1$s, ARRAY%2$s, ARRAY%3$s::int8[], ARRAY%4$s)) AS _tm_members)\n"
+            .formatted(Sql.literal(parent.schema() + "." + parent.name()), tables, lsns, hasLeft);
   }
 
   private String declarations() {

@@ -2,6 +2,7 @@ package tidemark.node.io.replica.view;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.core.schema.Table;
@@ -40,10 +41,33 @@ final class PartitionCondition {
   /** No encoding or setting changes what these characters mean. */
   private static final Pattern PLAIN = Pattern.compile("[ -~&&[^\\\\]]*");
 
+  /**
+   * No row's value is below {@code low}, or compares with {@code high} by the operator {@code
+   * beyond}. The values are not quoted.
+   */
+  record Range(String low, String beyond, String high) {}
+
   private PartitionCondition() {}
 
   /** Conditions that all hold. There are none for a default or hash partition. */
   static List<String> of(Table.Column key, String bound) {
+    return outside(key, bound).stream()
+        .map(test -> "(%s %s) IS NOT TRUE".formatted(Sql.name(key.name()), test))
+        .toList();
+  }
+
+  /** Empty unless the bound has two ends, in an order that no locale changes. */
+  static Optional<Range> rangeOf(Table.Column key, String bound) {
+    List<String> tests = outside(key, bound);
+    if (tests.size() != 2 || !ORDERED.contains(key.typeOid())) {
+      return Optional.empty();
+    }
+    String[] below = tests.get(0).replace("'", "").split(" ", 2);
+    String[] beyond = tests.get(1).replace("'", "").split(" ", 2);
+    return Optional.of(new Range(below[1], beyond[0], beyond[1]));
+  }
+
+  private static List<String> outside(Table.Column key, String bound) {
     List<String> outside = new ArrayList<>();
     if (PLAIN.matcher(bound).matches()) {
       if (ORDERED.contains(key.typeOid())) {
@@ -54,9 +78,7 @@ final class PartitionCondition {
         SqlText.find(LIST, bound).forEach(list -> outside.addAll(otherThan(values(list.get(0)))));
       }
     }
-    return outside.stream()
-        .map(test -> "(%s %s) IS NOT TRUE".formatted(Sql.name(key.name()), test))
-        .toList();
+    return outside;
   }
 
   private static List<String> beyond(List<String> from, List<String> to) {

@@ -138,16 +138,34 @@ public final class ReaderViews {
   public static void suspend(Session session, Catalog shown, Catalog next, Set<Integer> relations)
       throws SQLException {
     Map<Integer, View> views = viewsOf(shown, relations);
+    leaveParentsToTheirReaders(session, shown, next, relations, views);
+    List<String> names = views.values().stream().map(View::qualified).toList();
+    if (names.size() > 1) {
+      lock(session, names);
+    }
+    if (!names.isEmpty()) {
+      session.execute(String.join(";\n", suspensions(session, names)));
+    }
+  }
+
+  /** On a head, before {@link #lock}. */
+  public void leaveParentsToTheirReaders(Session session) throws SQLException {
+    leaveParentsToTheirReaders(session, diff.before(), diff.after(), changed, before);
+  }
+
+  private static void leaveParentsToTheirReaders(
+      Session session,
+      Catalog shown,
+      Catalog next,
+      Set<Integer> relations,
+      Map<Integer, View> views)
+      throws SQLException {
     for (ParentTable parent : shown.parents()) {
       if (relations.contains(parent.id())
           && parent.members().stream()
               .noneMatch(id -> relations.contains(id) && next.table(id).isPresent())) {
         leaveToItsReaders(session, views.get(parent.id()));
       }
-    }
-    List<String> names = views.values().stream().map(View::qualified).toList();
-    if (!names.isEmpty()) {
-      session.execute(String.join(";\n", suspensions(session, names)));
     }
   }
 
@@ -169,6 +187,11 @@ public final class ReaderViews {
    */
   public void keepEarlierLsns(Session session, IntFunction<Lsn> since) throws SQLException {
     added.putAll(AddedColumns.of(session, diff));
+    keepEarlierMembers(session, since);
+  }
+
+  /** The same for parents alone, which is all that a head can do. */
+  public void keepEarlierMembers(Session session, IntFunction<Lsn> since) throws SQLException {
     for (ParentTable parent : diff.after().parents()) {
       int id = parent.id();
       if (changed.contains(id)) {
@@ -331,20 +354,18 @@ public final class ReaderViews {
         Sql.load(ReaderViews.class, "suspend.sql"), (Object) views.toArray(String[]::new));
   }
 
-  /**
-   * Locks the views that are about to change, and nothing under them, which {@code LOCK} would. A
-   * reader locks a view before its tables, so the other order is a deadlock.
-   */
+  /** Locks the views that are about to change, and nothing under them. */
   public void lock(Session session) throws SQLException {
     if (!before.isEmpty()) {
-      session.execute(
-          String.join(
-              ";\n",
-              session.texts(
-                  "SELECT format('ALTER VIEW %s RESET (check_option)', name) FROM unnest(?::text[]) name"
-                      + " WHERE tidemark.is_replicated_view(to_regclass(name))",
-                  (Object) before.values().stream().map(View::qualified).toArray(String[]::new))));
+      lock(session, before.values().stream().map(View::qualified).toList());
     }
+  }
+
+  private static void lock(Session session, List<String> views) throws SQLException {
+    session.call(
+        "SELECT tidemark_data.lock_views(ARRAY(SELECT view FROM unnest(?::text[]) name, tidemark_data.view_under(name) view"
+            + " WHERE tidemark.is_replicated_view(view)))",
+        (Object) views.toArray(String[]::new));
   }
 
   /** Comes before {@link #freeNames}. */

@@ -2,6 +2,9 @@ package tidemark.node.io.replica.view;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,11 +27,19 @@ public record ShardView(Table table) {
   /** PostgreSQL's limit, less those. No head has a wider table. */
   private static final int MAX_COLUMNS = 1600 - 6;
 
+  /** Each schema change asks for those of all tables. Catalogs share their unchanged ones. */
+  private static final LoadingCache<Table, String> NAMES =
+      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(ShardView::nameOf));
+
   /**
    * The name has the table's shape in it, so that a head with an older catalog asks for another
    * view.
    */
   public String name() {
+    return NAMES.getUnchecked(table);
+  }
+
+  private static String nameOf(Table table) {
     return "shard_%s_%s"
         .formatted(
             Hashing.sha256()

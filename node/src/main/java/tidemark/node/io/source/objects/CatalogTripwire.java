@@ -139,7 +139,7 @@ public final class CatalogTripwire {
     return last.get().versions();
   }
 
-  /** Since the last {@link #note}. */
+  /** Whether the catalogs have been scanned since the last {@link #note}. */
   public boolean hasScanned() {
     return hasScanned;
   }

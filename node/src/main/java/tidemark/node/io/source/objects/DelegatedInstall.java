@@ -36,7 +36,7 @@ public final class DelegatedInstall {
 
   private DelegatedInstall(String role) {
     this.role = role;
-    installation = SourceObjects.script(NAME, PURPOSE);
+    installation = InstallScript.of(NAME, PURPOSE);
   }
 
   /** The delegation to this session's role, if an administrator has made one. */

@@ -115,7 +115,7 @@ public final class SourceCleanup {
       if (closed) {
         session.call("SELECT pg_drop_replication_slot(?)", found.name());
       } else {
-        SourceObjects.remove(session, found.name());
+        SourceRemoval.remove(session, found.name());
       }
     }
     for (String schema : delegations) {
@@ -137,7 +137,7 @@ public final class SourceCleanup {
                 "",
                 row.getBoolean(3),
                 List.of("replication slot " + row.getString(1))),
-        SourceObjects.physicalReader(""),
+        WalReaders.physicalReader(""),
         database);
   }
 

@@ -66,7 +66,10 @@ public record SourceStop(Session session, String database) {
     return "ALTER DATABASE %s ALLOW_CONNECTIONS true;".formatted(Sql.name(database));
   }
 
-  /** No process opens a source that another has closed: a site that is away may take writes. */
+  /**
+   * The refusal for a source that is closed. No process opens one that another has closed: a site
+   * that is away may take writes.
+   */
   public static Problem foundClosed(DatabaseUri source) {
     return new Problem(
         "the source at %s is closed".formatted(source),

@@ -117,7 +117,7 @@ public final class SourceUpgrade {
         Set.of(name + ".is_selected", name + ".selects_everything", name + ".accepted");
     String changes =
         first
-            + Reinstallation.of(SourceObjects.script(name, ""), kept)
+            + Reinstallation.of(InstallScript.of(name, ""), kept)
             + last
             + Reinstallation.DROP_SUPERSEDED
             + catalog.query("hand-over.sql", Map.of());

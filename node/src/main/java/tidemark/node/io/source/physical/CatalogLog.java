@@ -18,8 +18,8 @@ import tidemark.core.wal.catalog.CatalogSnapshotCodec;
 
 /**
  * A file with a snapshot of the source's catalogs, and the records that were followed after it.
- * Each entry has a length and a checksum. Nothing is synced, so the file ends at the first entry
- * that is not whole.
+ * Each entry has a length and a checksum. A write is not synced, so the file ends at the first
+ * entry that is not whole.
  *
  * <p>Writing goes on after the last entry that was read. What follows there stays for as long as
  * the same is written again. Otherwise it is of a history that the source has lost, and goes.
@@ -58,6 +58,10 @@ final class CatalogLog implements Closeable {
 
   Optional<FollowedRecord> readRecord() throws IOException {
     return readEntry(in -> new FollowedRecord(in.int64(), in.int64(), in.int32(), in.block()));
+  }
+
+  void sync() throws IOException {
+    file.force(false);
   }
 
   long position() throws IOException {

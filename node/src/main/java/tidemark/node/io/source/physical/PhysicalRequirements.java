@@ -13,6 +13,7 @@ import tidemark.node.base.config.Decoding;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.WalReaders;
 
 /** What the physical decoder needs of a source. Each obstacle is a sentence for the operator. */
 final class PhysicalRequirements {
@@ -23,13 +24,6 @@ final class PhysicalRequirements {
 
   /** The walsender that holds the slot, the decoder's stream, and its second reading. */
   private static final int WALSENDERS = 3;
-
-  /** Those that Tidemark has in this database count as free, since it may be running. */
-  private static final String FREE_WALSENDERS =
-      """
-      SELECT current_setting('max_wal_senders')::int - count(*)
-      FROM pg_stat_replication JOIN pg_stat_activity a USING (pid)
-      WHERE (a.application_name ^@ 'tidemark ' AND a.datname = current_database()) IS NOT TRUE""";
 
   private PhysicalRequirements() {}
 
@@ -78,7 +72,7 @@ final class PhysicalRequirements {
   }
 
   static Optional<String> walsenderObstacle(Session session) throws SQLException {
-    long free = session.number(FREE_WALSENDERS);
+    long free = WalReaders.freeWalsenders(session);
     return free >= WALSENDERS
         ? Optional.empty()
         : Optional.of(

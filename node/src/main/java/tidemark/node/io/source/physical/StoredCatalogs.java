@@ -123,6 +123,24 @@ public final class StoredCatalogs implements AutoCloseable {
         });
   }
 
+  /**
+   * Comes before the slot is advanced, so that they reach it after a loss of power too. The decoder
+   * does not wait for it.
+   */
+  void sync() {
+    CatalogLog written;
+    synchronized (this) {
+      written = log;
+    }
+    try {
+      if (written != null) {
+        written.sync();
+      }
+    } catch (IOException e) {
+      // A new log has been begun, or the next write will report the disk. Entries have checksums.
+    }
+  }
+
   /** The next decoder will read the catalogs from the source. */
   public synchronized void discard() {
     closeLog();

@@ -90,7 +90,7 @@ record FailedBatchAnalysis(RowWriter writer, SchemaChangeBarriers barriers, long
   private static Optional<SQLException> dryRun(BatchScript script, Batch batch)
       throws SQLException {
     try {
-      script.write(batch).steps(batch.steps()).flush();
+      script.write(batch).steps(batch.steps(), none -> {}).flush();
       return Optional.empty();
     } catch (SQLException e) {
       if (!Database.isRejection(e)) {

@@ -18,6 +18,8 @@ import tidemark.core.controller.ClusterSnapshot;
 import tidemark.core.controller.Pause;
 import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.Lsn;
+import tidemark.core.replan.LimitingGroup;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.node.base.config.Quantity;
 import tidemark.node.role.gate.rebuild.RebuildProgress;
 import tidemark.node.status.ClosedTables;
@@ -38,12 +40,15 @@ record BottleneckFinder(
     RebuildProgress rebuilds,
     UpstreamState upstream,
     PipelineDelays delays,
+    RoutingPlan plan,
     List<List<String>> tables) {
   /** A site that moves, but is later than this, is given a reason too. */
   private static final long BEHIND_MILLIS = 2000;
 
   private static final long PROBLEM_REPORTED_MILLIS = 2500;
   private static final String BACKLOG = "the worker is applying a backlog";
+  private static final String REPLAN =
+      ", while most channels keep up; if that lasts, \"tidemark replan\" would spread the busy tables";
 
   Optional<Wait> find(LagEstimator lag, long lagMillis, Optional<ClosedTables> closedTables) {
     boolean stuck = lag.isStuck(upstream.nowNanos());
@@ -144,6 +149,10 @@ record BottleneckFinder(
     Optional<ChannelProblem> problem = copy.laggard().problem().filter(unused -> placed);
     String reason =
         problem.map(ChannelProblem::reason).orElse(placed ? usual : "no apply node is connected");
+    if ((reason.equals(BACKLOG) || reason.equals(ChannelProblem.SLOW_BATCH))
+        && isOneGroupTheLimit()) {
+      reason += REPLAN;
+    }
     return problem.filter(it -> it.kind() == ChannelProblem.Kind.SCHEMA_CHANGE).isPresent()
         ? waitFor(APPLY, on(copy, reason))
         : waitFor(APPLY, channel, on(copy, reason));
@@ -222,6 +231,20 @@ record BottleneckFinder(
       found = apply(BACKLOG); // All has been read, a moment ago.
     }
     return found.map(Wait::whileMoving);
+  }
+
+  private boolean isOneGroupTheLimit() {
+    long gate = site.gate().lsn().bits();
+    return LimitingGroup.exists(
+        plan,
+        channel ->
+            gate
+                - site.read()
+                    .get(channel % site.spec().shards())
+                    .channel(channel)
+                    .resolved()
+                    .lsn()
+                    .bits());
   }
 
   private Optional<Wait> queue(String usual) {

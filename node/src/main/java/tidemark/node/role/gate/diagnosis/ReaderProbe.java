@@ -20,6 +20,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.LockHolders;
+import tidemark.node.status.Status;
 
 /**
  * Observes what readers get from one server, by asking what they would. On a head that takes the
@@ -59,6 +60,9 @@ final class ReaderProbe {
   private static final String LOCKED = "SELECT name FROM tidemark_data.locked";
   private static final String LOCKED_ON_SHARDS =
       " UNION ALL SELECT name || ' on shard ' || substring(tableoid::regclass::text FROM '[0-9]+$') FROM tidemark_data.locked_on_shards";
+  private static final String CUTOFFS =
+      "SELECT count(*) FILTER (WHERE state = 'kept'), count(*) FILTER (WHERE state = 'pinned'),"
+          + " count(*) FILTER (WHERE state NOT IN ('kept', 'pinned', 'expired')), coalesce(sum(bytes), 0) FROM tidemark.cutoffs";
   private static final String GATES_SESSION =
       "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user"
           + " AND application_name = 'tidemark head' AND wait_event_type = 'Lock'";
@@ -75,6 +79,7 @@ final class ReaderProbe {
   private volatile Map<Integer, Change> changes = Map.of();
   private boolean hasReadChanges;
   private volatile Optional<String> blocker = Optional.empty();
+  private volatile Optional<Status.Cutoffs> cutoffs = Optional.empty();
 
   ReaderProbe(Site site, DatabaseUri server) {
     this.site = site;
@@ -124,6 +129,10 @@ final class ReaderProbe {
   /** Who holds up the gate's session on this head, if anyone does. */
   Optional<String> blocker() {
     return blocker;
+  }
+
+  Optional<Status.Cutoffs> cutoffs() {
+    return cutoffs;
   }
 
   /** The relations that have long refused readers at this LSN, each with the commit it awaits. */
@@ -184,6 +193,14 @@ final class ReaderProbe {
         }
         (refusal.isPresent() ? refusal : lock)
             .ifPresentOrElse(answers::failed, () -> answers.answered(System.nanoTime()));
+        if (refusal.isEmpty() && round % ROUNDS_PER_RENEWAL == 0) {
+          cutoffs =
+              session.first(
+                  CUTOFFS,
+                  row ->
+                      new Status.Cutoffs(
+                          row.getInt(1), row.getInt(2), row.getInt(3), row.getLong(4)));
+        }
       } catch (SQLException e) {
         if (session.connection().isClosed()) {
           throw e;

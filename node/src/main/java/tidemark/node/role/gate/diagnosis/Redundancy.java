@@ -11,12 +11,12 @@ import tidemark.node.io.cluster.ElectionId;
  *
  * @param healthy the names of the nodes that are up, have caught up, and have no problem
  */
-record Redundancy(Config config, Set<String> healthy) {
-  boolean isSafeToStop(NodeConfig node) {
+public record Redundancy(Config config, Set<String> healthy) {
+  public boolean isSafeToStop(NodeConfig node) {
     return node.roles().stream().allMatch(role -> hasStandIn(node, role));
   }
 
-  private boolean hasStandIn(NodeConfig node, NodeConfig.Role role) {
+  public boolean hasStandIn(NodeConfig node, NodeConfig.Role role) {
     List<NodeConfig> peers =
         ElectionId.of(config, node, role).candidates(config).stream()
             .filter(peer -> role != NodeConfig.Role.APPLY || peer.site().equals(node.site()))

@@ -10,6 +10,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.role.gate.diagnosis.ReaderProbe.Interest;
+import tidemark.node.status.Status;
 
 /** What a site's readers get, as the {@link ReaderProbe} of the server that serves them finds. */
 final class SiteReaders {
@@ -59,6 +60,10 @@ final class SiteReaders {
     if (isUnseen(site)) {
       serving(site).awaitFirstLook();
     }
+  }
+
+  Optional<Status.Cutoffs> cutoffs(ClusterSnapshot.Site site) {
+    return serving(site).cutoffs().filter(unused -> site.open());
   }
 
   Optional<String> blockerOnHead(ClusterSnapshot.Site site) {

@@ -253,10 +253,12 @@ public final class StatusBuilder {
                 rebuilds,
                 upstream,
                 delays.get(site.spec().name()),
+                setup.plan(),
                 tables(cluster))
             .find(lag, millis, closed)
             .orElse(null),
-        (ahead.isEmpty() ? closed : closedTables(site, ahead)).orElse(null));
+        (ahead.isEmpty() ? closed : closedTables(site, ahead)).orElse(null),
+        readers(site).cutoffs(site).orElse(null));
   }
 
   /** Those that refuse the site's readers, or that it waits for. */

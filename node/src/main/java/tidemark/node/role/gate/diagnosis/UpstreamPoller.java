@@ -30,6 +30,7 @@ import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
 import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.cluster.DemotionRecords;
+import tidemark.node.io.cluster.HandoverRequests;
 import tidemark.node.io.cluster.LiveNodes;
 import tidemark.node.io.cluster.QuorumMembers;
 import tidemark.node.io.cluster.ZooKeeperSession;
@@ -152,6 +153,9 @@ public final class UpstreamPoller {
       for (Demotions.Demotion each : new DemotionRecords(zooKeeper).read().demotions()) {
         problems.put(each.node(), "the node leaves work to the others: " + each.reason());
       }
+      new HandoverRequests(zooKeeper)
+          .nodes()
+          .forEach(node -> problems.put(node, "the node hands over its roles, until it restarts"));
       problems.putAll(QuorumMembers.problems(zooKeeper));
       problems.keySet().retainAll(up);
       problems.putAll(BookieRegistrations.problems(config, zooKeeper));

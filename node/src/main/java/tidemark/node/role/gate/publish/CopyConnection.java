@@ -1,10 +1,7 @@
 package tidemark.node.role.gate.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +22,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.ReplannedCopy;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.replica.CopyNotBuiltException;
@@ -163,6 +161,7 @@ public final class CopyConnection {
   }
 
   private PublishSession connect(Scope scope) throws Exception {
+    ReplannedCopy.joinIfDue(scope, copy, term.setup());
     PublishSession session =
         new PublishSession(
             scope,
@@ -248,7 +247,7 @@ public final class CopyConnection {
       session.requirePermission(own.names(), own.names());
       return;
     }
-    String path = Znodes.SITE_NODES + HexFormat.of().formatHex(site.name().getBytes(UTF_8));
+    String path = Znodes.ofSite(Znodes.SITE_NODES, site.name());
     ZooKeeperSession.Versioned<SiteNodes> recorded =
         term.zooKeeper().readOrCreate(path, own, SiteNodes.class);
     session.requirePermission(own.names(), recorded.value().names());
@@ -297,7 +296,13 @@ public final class CopyConnection {
     scope.spawnAfterWithRetry(
         later,
         new Retry("building indexes on " + name),
-        inner -> new IndexBuilder(replica.open(inner, "index")).run());
+        inner ->
+            new IndexBuilder(
+                    replica.open(inner, "index"),
+                    copy.behindHead()
+                        ? Optional.empty()
+                        : Optional.of(new DeclaredIndexRecord(term, site)))
+                .run());
   }
 
   private Optional<Set<Lsn>> pins(Session collector) throws SQLException {

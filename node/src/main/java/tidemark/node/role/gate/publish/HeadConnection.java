@@ -1,10 +1,7 @@
 package tidemark.node.role.gate.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -93,7 +90,7 @@ public final class HeadConnection {
     layout =
         new HeadLayout(
             site, setup.plan(), setup.id(), setup.queues(), term.config().apply().evictAfter());
-    recordPath = Znodes.ACTIVE_HEADS + HexFormat.of().formatHex(name.getBytes(UTF_8));
+    recordPath = Znodes.ofSite(Znodes.ACTIVE_HEADS, name);
   }
 
   public void start(Scope scope) {
@@ -137,7 +134,7 @@ public final class HeadConnection {
             name,
             token,
             resumedAt,
-            session.copiesRead().stream().map(Copy::name).toList(),
+            session.readers().copiesRead().stream().map(Copy::name).toList(),
             session.schemaSince()));
 
     for (boolean isWatching = false; ; ) {
@@ -166,7 +163,7 @@ public final class HeadConnection {
           awaitStop(scope, inner -> lease.isConfirmedOver(inner, head), token);
         }
       } else if (action instanceof HeadAction.Serve serve) {
-        session.limitReaders(readers.sessions());
+        session.readers().limit(readers.sessions());
         serve(serve, session, head, server, hasWitnesses.get());
         if (!isWatching) { // Before that, the head's LSN may be older than what it followed as a
           // spare.
@@ -253,7 +250,7 @@ public final class HeadConnection {
     }
     if (!recorded.value().endlessLease().equals(own)
         && hasWitnesses
-        && session.copiesRead().size() == site.shards()) {
+        && session.readers().copiesRead().size() == site.shards()) {
       recordEndlessLease(own);
     }
   }
@@ -290,7 +287,7 @@ public final class HeadConnection {
           term.config().copy(read.copy()),
           read.views().map(views -> new SchemaMarker(views.marker(), views.fingerprint())));
     } else if (action instanceof HeadAction.EndHungReaders hung) {
-      session.endHungReaders(hung.shard(), hung.fromNanos(), hung.toNanos());
+      session.readers().endHung(hung.shard(), hung.fromNanos(), hung.toNanos());
     } else {
       throw new IOException(((HeadAction.Abandon) action).reason());
     }

@@ -1,8 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import tidemark.node.base.config.DatabaseUri;
@@ -27,7 +24,7 @@ public final class PromotedServers {
   public PromotedServers(LeaderTerm term, Site site) throws Exception {
     this.term = term;
     this.site = site;
-    path = Znodes.PROMOTED + HexFormat.of().formatHex(site.name().getBytes(UTF_8));
+    path = Znodes.ofSite(Znodes.PROMOTED, site.name());
     stored = new Stored(Set.of());
     if (!site.heads().isEmpty()) {
       stored = term.zooKeeper().read(path, Stored.class).orElse(stored);

@@ -202,10 +202,8 @@ final class CopyRebuild {
             "building copy {} has given way to a schema change on {}", copy.name(), peer.name());
         return false;
       }
-      meter.step(scope, "building the indexes", connections, loader.indexTasks());
       loader.quarantineReduced(since);
-      loader.quarantineRejected(since);
-      meter.step(scope, "analyzing", connections, loader.analyzeTasks());
+      InitialSync.finish(scope, List.of(loader), since, meter, connections, List.of());
     }
     target
         .installation()

@@ -39,7 +39,8 @@ public final class UnwaitedRecord {
     Optional<Stored> found =
         term.zooKeeper()
             .read(PATH, Stored.class)
-            .filter(it -> it.queues() == term.setup().queues());
+            .filter(
+                it -> it.queues() == term.setup().queues() || term.setup().succeeds(it.queues()));
     noted = found.map(Stored::noted).orElse(Lsn.ZERO);
     for (Site site : term.config().sites()) {
       if (site.waitsForClosedTables() && found.isEmpty()) {
@@ -56,6 +57,8 @@ public final class UnwaitedRecord {
       if (found.isPresent()) {
         noteEndOfWaiting();
       }
+      write();
+    } else if (found.get().queues() != term.setup().queues()) {
       write();
     }
     Map<String, Lsn> kept = Map.copyOf(bySite);

@@ -13,7 +13,7 @@ BEGIN
     RAISE 'the table has just been changed' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
   END IF;
   -- Locks the view, and makes it refuse a reader without the privilege, or a snapshot that is older than its current
-  -- set of partitions.
+  -- set of partitions; see members_planning().
   EXECUTE format('SELECT FROM %s WHERE false', name);
   SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) INTO columns
   FROM pg_attribute WHERE attrelid = whole AND attnum > 0 AND NOT attisdropped;

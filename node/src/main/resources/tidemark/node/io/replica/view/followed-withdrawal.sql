@@ -77,7 +77,10 @@ BEGIN
       IF tidemark_data.target(due.kind, due.id) <> due.kind || ' ' || due.id THEN
         BEGIN
           PERFORM tidemark_data.drop_hook(due.id) WHERE due.kind = 'ROUTINE';
-          EXECUTE 'DROP ' || tidemark_data.target(due.kind, due.id);
+          EXECUTE 'DROP ' || coalesce(
+            (SELECT CASE relkind WHEN 'f' THEN 'FOREIGN TABLE ' WHEN 'p' THEN 'TABLE ' END || oid::regclass
+             FROM pg_class WHERE oid = due.id AND due.kind = 'VIEW'), -- See spend_table().
+            tidemark_data.target(due.kind, due.id));
         EXCEPTION WHEN OTHERS THEN
           CONTINUE;
         END;

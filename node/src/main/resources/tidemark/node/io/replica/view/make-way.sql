@@ -28,6 +28,35 @@ BEGIN
     FROM pg_attribute WHERE attrelid = view AND attnum > 0);
 END $$;
 
+-- Locks views for a change, and nothing under them, which LOCK would: a reader locks a view before its tables.
+-- Readers take several views in any order, so one that holds the next view may be waiting for the last. Under steady
+-- reads there always is one. So only the first view is waited for long. If another is not had soon, all are let go, and
+-- that one comes first. The last round waits for each, so that its readers can be ended.
+CREATE FUNCTION tidemark_data.lock_views(views regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  patience text := current_setting('lock_timeout');
+  deadline timestamptz := clock_timestamp() + patience::interval;
+  is_last boolean;
+  view regclass;
+BEGIN
+  FOR round IN 1..100 LOOP
+    is_last := round = 100 OR clock_timestamp() >= deadline;
+    BEGIN
+      FOREACH view IN ARRAY views LOOP
+        EXECUTE format('ALTER VIEW %s RESET (check_option)', view);
+        PERFORM set_config('lock_timeout', (5 * round)::text, true) WHERE view = views[1] AND NOT is_last;
+      END LOOP;
+      PERFORM set_config('lock_timeout', patience, true);
+      RETURN;
+    EXCEPTION WHEN lock_not_available THEN
+      IF is_last OR view = views[1] THEN
+        RAISE;
+      END IF;
+      views := view || array_remove(views, view);
+    END;
+  END LOOP;
+END $$;
+
 -- Drops a FUNCTION, TYPE or VIEW of Tidemark's, if it exists. Any role can make a view of its own depend on one, by a
 -- constant such as '16400'::regproc. It is then retired, and swept once that view is gone.
 CREATE FUNCTION tidemark_data.discard(kind text, target text) RETURNS void LANGUAGE plpgsql AS $$

@@ -12,6 +12,6 @@ BEGIN
     WHERE nspname IN ('tidemark', 'tidemark_data', 'tidemark_retired_views') AND prosqlbody IS NULL AND NOT proname ^@ '_tm_replaced_'
       AND proname NOT IN ('fan_out', 'wait_for_lsn', 'at_most', 'tags_show', 'bucket_of', 'take_view_back', 'routines_version')
   LOOP
-    EXECUTE format('ALTER FUNCTION %s SET search_path = pg_catalog, pg_temp', routine);
+    EXECUTE format('ALTER ROUTINE %s SET search_path = pg_catalog, pg_temp', routine);
   END LOOP;
 END $$;

@@ -57,8 +57,8 @@ CREATE TABLE tidemark.lsn_offset AS SELECT 0::int8 AS bytes;
 -- and an open cursor, which may yet run the plan under its own, gets no bound. The plan may be run at any cut-off.
 CREATE FUNCTION tidemark.floor() RETURNS int8 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
-  PERFORM FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) '' LIMIT 1;
-  RETURN CASE WHEN FOUND THEN 0 ELSE coalesce(least(tidemark.lsn(), tidemark.oldest_cutoff()), 0) END;
+  PERFORM FROM pg_catalog.pg_cursor() WHERE name <> '' AND NOT name ^@ 'tidemark.as_of ' LIMIT 1;
+  RETURN CASE WHEN FOUND AND tidemark.check_cursors() THEN 0 ELSE coalesce(least(tidemark.lsn(), tidemark.oldest_cutoff()), 0) END;
 END $$;
 
 -- Called once by the planner, like floor(). It only picks between two plans, both right under any snapshot.

@@ -31,10 +31,11 @@ CREATE FUNCTION tidemark.cascades_to(kind text, target text, column_name name) R
 #variable_conflict use_column
 DECLARE
   root_catalog regclass := CASE kind
-    WHEN 'SCHEMA' THEN 'pg_namespace' WHEN 'FUNCTION' THEN 'pg_proc' ELSE 'pg_class' END;
+    WHEN 'SCHEMA' THEN 'pg_namespace' WHEN 'FUNCTION' THEN 'pg_proc' WHEN 'PROCEDURE' THEN 'pg_proc' ELSE 'pg_class' END;
   root oid := CASE kind
     WHEN 'SCHEMA' THEN to_regnamespace(target)::oid
     WHEN 'FUNCTION' THEN to_regproc(target)::oid
+    WHEN 'PROCEDURE' THEN to_regproc(target)::oid
     ELSE to_regclass(target)::oid END;
   -- Only in these are columns told apart. Any other relation that loses a column counts as lost, since its row type
   -- changes.

@@ -4,6 +4,7 @@
 DECLARE
   condition text := {condition};
   part record;
+  grouped regclass;
 BEGIN
   FOR part IN
     SELECT oid::regclass AS name, relrowsecurity FROM pg_class
@@ -21,6 +22,9 @@ BEGIN
     END IF;
     IF condition <> '' THEN
       EXECUTE format('CREATE POLICY _tm_limit ON %1$s USING (%2$s); ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY', part.name, condition);
+      FOR grouped IN SELECT tidemark_data.groups_on(part.name) LOOP
+        EXECUTE tidemark_data.suspension(grouped); -- It would lead past the policy.
+      END LOOP;
     END IF;
   END LOOP;
   -- The tables that hold rows of any table on their way show none while one has a policy. A superuser need not lock them.

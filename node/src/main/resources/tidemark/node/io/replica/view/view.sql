@@ -3,7 +3,7 @@
 -- The guard does not depend on a row, so it runs even if no row matches. For its own WHERE, see cursors.sql.
 -- The join with floor() makes the view refuse writes. The floor is a constant to the planner, which lets an index skip
 -- versions that are long dead.
--- The EXISTS leaves no trace in a plan, but keeps this WHERE apart from the ON of a reader's LEFT JOIN. Since
+-- The EXISTS on the floor leaves no trace in a plan, but keeps this WHERE apart from the ON of a reader's LEFT JOIN. Since
 -- PostgreSQL 16 the planner would merge the two, and then test the guards only for rows that match.
 -- The condition with is_long_transaction() stays only in the plans of an old snapshot, or beside a cut-off. It lets the
 -- undo table's index skip all other versions. Written with arrays, it does not lower the planner's row estimate much.

@@ -271,6 +271,20 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN
   SET LOCAL {name}.caller = '';
 END $body$;
+-- A session's first report spends most of its time on planning, while the user's table is locked. This does that
+-- beforehand. $1 is the command's tag, and $2 the call stack. Whoever forges the setting only has it done later.
+CREATE FUNCTION {name}.plan_reports(text, text) RETURNS void LANGUAGE plpgsql
+  {settings} SET lock_timeout = '1ms' AS $body$
+BEGIN
+  IF $1 = 'CREATE TABLE' AND lower(concat($2, current_query()) COLLATE "C") NOT LIKE '%partition%of%' THEN
+    RETURN; -- It locks no table that is in use.
+  ELSIF pg_my_temp_schema() = 0 AND concat(current_setting('{name}.own_ddl', true)) = '' THEN
+    PERFORM {name}.print_definitions('{}'), {name}.describe_common('{}', '{}'), {name}.describe_thoroughly('{}', '{}');
+  END IF;
+  RAISE SQLSTATE 'TM000'; -- Releases the locks on the catalogs.
+EXCEPTION WHEN OTHERS THEN
+  PERFORM set_config('{name}.planned', 'on', false);
+END $body$;
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
   LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error SET exit_on_error = off AS $body$
@@ -279,7 +293,12 @@ DECLARE
   schemas pg_catalog.name[];
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
+  IF (pg_catalog.current_setting('{name}.planned', true) OPERATOR(pg_catalog.=) 'on') IS NOT TRUE THEN
+    PERFORM {name}.plan_reports(tg_tag, context);
+  END IF;
+  IF tg_tag OPERATOR(pg_catalog.=) ANY (ARRAY['CREATE TABLE', 'DROP TABLE']) THEN
+    RETURN;
+  ELSIF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
       OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
     schemas := {name}.schemas_on(pg_catalog.current_setting('search_path'));
     PERFORM {name}.before_detach(schemas, tg_tag, context, pg_catalog.current_setting('lock_timeout'));
@@ -307,7 +326,7 @@ BEGIN
 END $publications$;
 
 CREATE EVENT TRIGGER {name}_caller ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION {name}.note_caller();
-CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP INDEX')
+CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP INDEX', 'CREATE TABLE', 'DROP TABLE')
   EXECUTE FUNCTION {name}.before_ddl();
 CREATE EVENT TRIGGER {name}_rewrite ON table_rewrite EXECUTE FUNCTION {name}.before_rewrite();
 CREATE EVENT TRIGGER {name}_drop ON sql_drop EXECUTE FUNCTION {name}.after_ddl();

@@ -32,7 +32,9 @@ class LagEpisodeLogTest {
     for (long millis = 0; millis < 100_000; millis += 200) {
       long lag = millis % 80_000;
       lagLog.note(
-          "main", lag, () -> new Status.Site("main", "0/1", "0/1", null, true, lag, wait, null));
+          "main",
+          lag,
+          () -> new Status.Site("main", "0/1", "0/1", null, true, lag, wait, null, null));
     }
   }
 }

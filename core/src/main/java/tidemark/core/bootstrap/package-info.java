@@ -1,0 +1,2 @@
+/** What capture's leader does when it finds no queues: see {@code StartChoice}. */
+package tidemark.core.bootstrap;
