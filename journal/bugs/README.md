@@ -706,6 +706,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A spare head denied what the source had granted](a-spare-head-denied-what-the-source-had-granted.md) |
 | Stop | [A statement that was prepared just after another session's pin was refused at that pin](a-prepared-statement-was-refused-at-a-shared-pin.md) |
 | Stop | [A superuser's function could not call an extension's revoked function](a-superusers-function-lost-an-extensions-function.md) |
+| Stop | [A switchover closed tables if an ordinary role owned the database](an-ordinary-owner-of-the-database-closed-tables.md) |
 | Stop | [A switchover from 18 to an older release failed at another site's generated column](convert-failed-at-another-sites-generated-column.md) |
 | Stop | [A table stayed closed if only a virtual column named a user's collation](a-virtual-columns-collation-is-not-followed.md) |
 | Stop | [A table that closed during a sync kept the whole site closed](a-table-that-closed-during-a-sync-closed-the-site.md) |
@@ -730,6 +731,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [After a lost source, a promotion took a type in a policy for a column](a-promotion-took-a-policys-type-for-a-column.md) |
 | Stop | [After a new label, a function with `RAISE EXCEPTION` was refused at a cut-off](raise-exception-was-taken-for-a-handler.md) |
 | Stop | [After a power loss, a sync or rebuild waited for two hours](power-loss-hung-a-connection-for-two-hours.md) |
+| Stop | [After a reload, `run` could not follow a site to another address](reload-refused-a-site-that-had-moved.md) |
 | Stop | [After a restore with `--no-acl`, no ordinary role could read](a-restore-without-privileges-locked-readers-out.md) |
 | Stop | [After a restore, users' objects lost the carried types and functions](a-restore-took-a-type-from-a-users-table.md) |
 | Stop | [After a spare copy was rebuilt from the source, the gate could discard the intact copies of all shards](rebuilt-spare-copy-makes-the-gate-discard-intact-ones.md) |
@@ -775,6 +777,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Intact shards were emptied and refilled with one that only lacked frames](intact-shards-were-refilled-with-one-that-lacked-frames.md) |
 | Stop | [Key updates in a large transaction starved the channel that they waited for](key-updates-starved-the-channel-they-waited-for.md) |
 | Stop | [Ledgers that were only on two lost disks stopped replication](ledgers-on-no-bookie-stopped-replication.md) |
+| Stop | [No gate started after a site was retired without the source](no-gate-started-after-a-retirement-without-the-source.md) |
 | Stop | [No ordinary role could read a head whose functions were not public by default](no-plain-role-could-read-a-hardened-head.md) |
 | Stop | [Nobody could log in to take a sealed source back](a-sealed-source-let-nobody-in.md) |
 | Stop | [On 18, an inherited `NOT NULL` stopped a switchover, or became the child's own](an-inherited-not-null-stopped-a-switchover.md) |
@@ -827,6 +830,9 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [`promote --source-lost --replica` read another release's layout](promotion-read-another-layout.md) |
 | Stop | [`promote --source-lost` accepted another replicator's replica if that answered late](promote-accepted-a-foreign-replica-that-answered-late.md) |
 | Stop | [`promote --source-lost` gave up on nodes that were still starting](promotion-gave-up-on-nodes-that-were-starting.md) |
+| Stop | [`reload --stopped` stored shards with which no node starts](reload-of-stopped-nodes-stored-shards-that-do-not-fit.md) |
+| Stop | [`reload` took a stale copy for one that had moved](reload-took-a-stale-copy-for-a-moved-one.md) |
+| Stop | [`retire` closed another replicator's database](retire-closed-another-replicators-database.md) |
 | Stop | [`run` exited if it started before its databases](run-exited-if-it-started-before-its-databases.md) |
 | Stop | [`run` exited if it started while a database had no room](run-exited-if-it-started-beside-a-full-server.md) |
 | Stop | [`run` exits if it starts on a full disk](run-exits-if-it-starts-on-a-full-disk.md) |
@@ -875,6 +881,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited for a throttled walsender](index-build-waited-for-a-throttled-walsender.md) |
 | Harm to the source | [`CREATE INDEX CONCURRENTLY` on the source waited while the queues did not answer](index-build-waited-while-the-queues-did-not-answer.md) |
 | Harm to the source | [`SET UNLOGGED` failed in a definer's routine, and locked its table before its statement](set-unlogged-failed-in-a-routine-and-locked-early.md) |
+| Harm to the source | [`destroy` leaves schema `tidemark` on a source that a switchover has made](destroy-leaves-a-schema-after-a-switchover.md) |
 | Harm to the source | [`destroy` left the schema of notes if an older build's grants were still there](destroy-left-the-notes-beside-older-grants.md) |
 | Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
 | Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
@@ -967,6 +974,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A new gate listed the first sync's closed tables as closed again](a-new-gate-listed-the-first-syncs-closed-tables.md) |
 | Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
 | Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
+| Status | [A node that had been frozen or cut off blamed a sound copy](a-node-that-woke-blamed-a-sound-copy.md) |
 | Status | [A parallel query could not confirm a cut-off](a-parallel-query-could-not-confirm-a-cutoff.md) |
 | Status | [A parent failed with 42804 at a cut-off after its former partition was widened](a-parent-failed-after-its-former-partition-was-widened.md) |
 | Status | [A pause ended without a word if the data directories were lost](pause-ends-when-the-data-directory-is-lost.md) |

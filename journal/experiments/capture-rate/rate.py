@@ -3,9 +3,10 @@
 
     rate.py record           makes a source with a backlog of the bank's transfers, and then one batch
     rate.py time [LABEL]     starts "tidemark run" on that backlog and four cores, without its replica
+    rate.py ceiling          times what PostgreSQL's own tools make of the transfers, with their output discarded
     rate.py stop
 
-TIDEMARK names another launcher, CAPTURE_CORES other cores, and SCALE a share of the ten million rows.
+TIDEMARK names another launcher, CAPTURE_CORES other cores, DECODING another decoder, and SCALE a share of the ten million rows.
 The binaries are those that any bench or test has unpacked.
 """
 import collections
@@ -20,16 +21,16 @@ import time
 import urllib.request
 from pathlib import Path
 
-FOLDER = Path("/tmp/capture-rate")
+FOLDER = Path(os.environ.get("FOLDER", "/tmp/capture-rate"))
 BINARIES = max(glob.glob("/tmp/tidemark-cache-0/18*/bin"))
-SOURCE, REPLICA, PAGE = 12390, 12391, 12392
+SOURCE, REPLICA, PAGE = (int(os.environ.get("FIRST_PORT", 12390)) + i for i in range(3))
 TIDEMARK = os.environ.get("TIDEMARK", "./tidemark")
 DATA = ["--data-dir", f"{FOLDER}/data"]
-RUN = [TIDEMARK, "run", *DATA, "--listen", f"127.0.0.1:{PAGE}", "--channels", "40", "--decoding", "physical",
+RUN = [TIDEMARK, "run", *DATA, "--listen", f"127.0.0.1:{PAGE}", "--channels", "40", "--decoding", os.environ.get("DECODING", "physical"),
        "--source", f"postgresql://postgres@127.0.0.1:{SOURCE}/postgres",
        "--replica", f"postgresql://postgres@127.0.0.1:{REPLICA}/postgres"]
 SCALE = float(os.environ.get("SCALE", 1))
-TELLERS, TRANSFERS, BATCH_ROWS = 8, int(1_250_000 * SCALE), int(4_000_000 * SCALE)
+TELLERS, TRANSFERS, BATCH_ROWS = 8, int(1_250_000 * SCALE), int(4_000_000 * min(SCALE, 1))
 ROWS_OF_A_TRANSFER = 4.8
 TELLER = """DO $$ BEGIN FOR i IN %d..%d BY %d LOOP
   PERFORM transfer(i, 1 + (99999 * random() ^ 3)::int, 100001 + (99999 * random() ^ 2)::int, 1 + (random() * 1e5)::int,
@@ -56,7 +57,7 @@ def mark() -> int:
     return number(subprocess.check_output(psql("-c", "SELECT pg_logical_emit_message(true, '', '')"), text=True))
 
 
-def record() -> None:
+def start_servers() -> None:
     FOLDER.mkdir()
     shutil.chown(FOLDER, "nobody")
     for port in SOURCE, REPLICA:
@@ -64,6 +65,10 @@ def record() -> None:
         tool("pg_ctl", "start", "-D", f"{FOLDER}/{port}", "-l", f"{FOLDER}/{port}.log", "-o",
              f"-p {port} -k '' -c wal_level=logical -c shared_buffers=1GB -c max_wal_size=20GB -c checkpoint_timeout=1d")
     shutil.chown(FOLDER, "root")
+
+
+def record() -> None:
+    start_servers()
     subprocess.run(psql("-f", "lab/src/main/resources/tidemark/lab/bank/schema.sql",
                         "-c", "INSERT INTO accounts (id) SELECT generate_series(1, 200000)",
                         "-c", "CREATE TABLE statements (id int8 PRIMARY KEY, amount int8, batch int, closed_at timestamptz)"), check=True)
@@ -112,18 +117,49 @@ def measure(label: str) -> None:
     points = []
     pinned = ["taskset", "-c", os.environ.get("CAPTURE_CORES", "4-7"), *RUN]
     with open(FOLDER / "run.log", "w") as log, subprocess.Popen(pinned, stderr=log, stdout=log) as node:
-        for lsn in first + 100_000, second - 1000, third - 1000:
-            while (reached := watermark()) < lsn and time.monotonic() - began < 30:
+        for lsn in first + 100_000, (first + second) // 2, second - 1000, third - 1000:
+            while (reached := watermark()) < lsn and time.monotonic() - began < 40:
                 time.sleep(0.1)
             if reached >= lsn:
                 points.append((time.monotonic() - began, cpu_ticks(node.pid), reached))
         node.kill()
-    rows = TRANSFERS * ROWS_OF_A_TRANSFER / (second - first), BATCH_ROWS / (third - second)
-    for name, rows_per_byte, (begin, before, low), (end, after, high) in zip(("bank", "batch"), rows, points, points[1:]):
+    bank = TRANSFERS * ROWS_OF_A_TRANSFER / (second - first)
+    parts = {"bank, first half": bank, "second half": bank, "batch": BATCH_ROWS / (third - second)}
+    for (name, rows_per_byte), (begin, before, low), (end, after, high) in zip(parts.items(), points, points[1:]):
         millions = rows_per_byte * (high - low) / 1e6
         used = after - before
         print(f"{label} {name} from {begin:.1f}s {millions / (end - begin):.2f}M/s ns {10 * sum(used.values()) / millions:.0f}:",
               *(f"{thread}={10 * ticks / millions:.0f}" for thread, ticks in used.most_common(8)))
+
+
+def ceiling() -> None:
+    first, last, _ = json.loads((FOLDER / "marks").read_text())
+    rows = min(TRANSFERS * ROWS_OF_A_TRANSFER, 2e6)
+    end = first + int((last - first) * rows / TRANSFERS / ROWS_OF_A_TRANSFER)
+    second = f"{end >> 32:X}/{end & 0xFFFFFFFF:X}"
+
+    def value(query: str) -> str:
+        return subprocess.check_output(psql("-c", query), text=True).strip()
+
+    slot = value("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary")
+    options = {"proto_version": "2", "streaming": "on", "messages": "true",
+               "publication_names": value("SELECT string_agg(pubname, ',') FROM pg_publication")}
+    receive = ["pg_recvlogical", "-h", "127.0.0.1", "-p", str(SOURCE), "-U", "postgres", "-d", "postgres", "-S", "copy", "--start",
+               "-f", "/dev/null", "-F", "0", "-n", "-E", second, *(f"--option={name}={setting}" for name, setting in options.items())]
+    in_sql = ", ".join(f"'{name}', '{setting}'" for name, setting in options.items())
+    for name, command in {
+        "pg_recvlogical": receive,
+        "only skipping": [*receive, "-I", second],
+        "one call in SQL": psql("-c", f"SELECT count(*) FROM pg_logical_slot_peek_binary_changes('copy', '{second}', NULL, {in_sql})"),
+        "advancing": psql("-c", f"SELECT pg_replication_slot_advance('copy', '{second}')"),
+    }.items():
+        value(f"SELECT pg_copy_logical_replication_slot('{slot}', 'copy')")
+        began = time.monotonic()
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        print(f"{name} {rows / (time.monotonic() - began) / 1000:.0f}k/s", end="; ", flush=True)
+        time.sleep(0.5)
+        value("SELECT pg_drop_replication_slot('copy')")
+    print()
 
 
 def stop() -> None:
@@ -135,4 +171,4 @@ if __name__ == "__main__":
     if sys.argv[1] == "time":
         measure(" ".join(sys.argv[2:]))
     else:
-        {"record": record, "stop": stop}[sys.argv[1]]()
+        {"record": record, "ceiling": ceiling, "stop": stop}[sys.argv[1]]()
