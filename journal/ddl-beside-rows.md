@@ -46,6 +46,9 @@ The simulation does the same, and checks that each row was found as it would hav
 | The next change waits for the last to be published, for up to half of the time that it took | Publishing had waited 100 to 140 ms for the lock at each roll. Now it takes about 30 |
 | The sweep skips the pass after a change | It had held the same lock for 78 to 97 ms just after a midnight. Not timed by itself |
 
+**Both rehearsals were removed again.** They ran the real migration against a made-up server that answered by the text of each query, so any change to those queries could break them unseen.
+The gain in the product was small for the first, and never measured for the second. `94ff4fc9` has the code. A node still prepares the JSON of schema changes 4 s after its start.
+
 ## What is left, and why the goal stays missed
 A p99 of 50 ms allows 0.3 s above that in 30 s. At midnight the source's lock and capture's look take 85 ms before the replica has heard of the first roll. The source then commits one every 60 ms.
 The replica needs 90 to 120 for each when nothing else runs, and **140 to 170 beside the rows**, on a machine whose cores are shared with the source. It makes them one after another, under one lock.

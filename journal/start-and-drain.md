@@ -19,7 +19,10 @@ We sampled every thread's stack through a restart of capture, and expected a tim
 | An AOT cache | 3.0, 3.1 |
 | Transparent huge pages | 4.4 |
 
-An archive fits one build of Java, and needs a place and a moment to be made. A list of names needs neither, and gains nearly as much. It is used from eight processors on.
+An archive fits one build of Java, and needs a place and a moment to be made. A list of names needs neither, and gains nearly as much. It was used from eight processors on.
+
+**The list was removed again.** Its 500 lines were a copy of which classes a start happened to load, and no test could tell when a new class was missing from them. That gives up the table's 0.4 to 0.9 s; the start was not timed again.
+`94ff4fc9` has the code, and `experiments/draining/classes.py`, which wrote the list. The figures below were taken with it.
 
 | Also built | Why | Gain by itself |
 |---|---|---|

@@ -80,7 +80,7 @@ public final class Tidemark {
     String first = arguments.length > 0 ? arguments[0] : "";
     boolean isNode = Set.of("run", "node").contains(first);
     if (isNode) {
-      WarmUp.node(first.equals("run"));
+      WarmUp.node();
     }
     CommandLine line = new CommandLine(new Tidemark());
     subcommandsFor(first, more).forEach(line::addSubcommand);

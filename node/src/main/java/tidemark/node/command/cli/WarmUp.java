@@ -3,7 +3,6 @@ package tidemark.node.command.cli;
 import com.google.common.util.concurrent.Futures;
 import io.netty.handler.ssl.util.BouncyCastleUtil;
 import java.security.GeneralSecurityException;
-import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -17,22 +16,18 @@ import tidemark.node.Json;
 import tidemark.node.SourceMessageCodec;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
-import tidemark.node.io.replica.ddl.Rehearsal;
 
 /** Has libraries do their slow first-time work in the background, before anything waits for it. */
 final class WarmUp {
   /** By then the start itself no longer needs the processors. */
   private static final long DELAY_SECONDS = 4;
 
-  private static final int REHEARSALS_UNTIL_COMPILED = 25;
-
   private static final FutureTask<?> LOGGING = new FutureTask<>(LoggerFactory::getILoggerFactory);
 
   private WarmUp() {}
 
   /** A node begins with all of these, so this is called before the command line is parsed. */
-  static void node(boolean hasAllRoles) {
-    ClassPreloader.start(hasAllRoles);
+  static void node() {
     inBackground(LOGGING);
     inBackground(WarmUp::trustStore);
     inBackground(() -> Toml.parse("a = 'b'\n[c]\nd = [\"e\", 1]"));
@@ -67,21 +62,11 @@ final class WarmUp {
 
   /** All commits would otherwise wait for this at the first schema changes. */
   static void schemaChanges() {
-    CompletableFuture.delayedExecutor(DELAY_SECONDS, TimeUnit.SECONDS).execute(() -> rehearse(1));
-    CompletableFuture.delayedExecutor(5 * DELAY_SECONDS, TimeUnit.SECONDS)
-        .execute(() -> rehearse(REHEARSALS_UNTIL_COMPILED));
+    CompletableFuture.delayedExecutor(DELAY_SECONDS, TimeUnit.SECONDS)
+        .execute(SourceMessageCodec::prepare);
   }
 
-  private static void rehearse(int times) {
-    SourceMessageCodec.prepare();
-    try {
-      new Rehearsal(statement -> {}).run(times);
-    } catch (SQLException | RuntimeException e) {
-      LoggerFactory.getLogger(WarmUp.class).debug("the rehearsal of schema changes failed", e);
-    }
-  }
-
-  static void inBackground(Runnable work) {
+  private static void inBackground(Runnable work) {
     Thread thread = new Thread(work, "warming up");
     thread.setDaemon(true);
     thread.start();

@@ -46,7 +46,8 @@ public final class SchemaChangeBarriers {
   private static final int TABLES_NAMED = 3;
   private static final long LONGEST_YIELD_NANOS = Duration.ofMillis(80).toNanos();
 
-  static final String BARRIER_STATE = Sql.load(SchemaChangeBarriers.class, "barrier-state.sql");
+  private static final String BARRIER_STATE =
+      Sql.load(SchemaChangeBarriers.class, "barrier-state.sql");
 
   public static final String ARRIVE =
       "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[], ?::int4[]) ON"
@@ -104,18 +105,8 @@ public final class SchemaChangeBarriers {
   /** {@code earlyGrants} gives the statement that a single server runs for each report. */
   public SchemaChangeBarriers(
       Config config, Copy copy, BiFunction<SchemaChange.Redefined, Lsn, String> earlyGrants) {
-    this(
-        copy.behindHead(),
-        new ReaderEviction(Database.replica(copy.uri()), config.apply().evictAfter()),
-        earlyGrants);
-  }
-
-  SchemaChangeBarriers(
-      boolean behindHead,
-      ReaderEviction eviction,
-      BiFunction<SchemaChange.Redefined, Lsn, String> earlyGrants) {
-    this.behindHead = behindHead;
-    this.eviction = eviction;
+    behindHead = copy.behindHead();
+    eviction = new ReaderEviction(Database.replica(copy.uri()), config.apply().evictAfter());
     this.earlyGrants = earlyGrants;
   }
 
