@@ -38,15 +38,23 @@ public record Site(
     return new Site(name, heads, copies, waits);
   }
 
+  public Site withLayout(Layout layout) {
+    return new Site(
+        name,
+        heads,
+        copies.stream().map(it -> it.with(it.uri(), layout)).toList(),
+        waitsForClosedTables);
+  }
+
+  public Layout layout() {
+    return copies.get(0).layout();
+  }
+
   Site withUris(UnaryOperator<DatabaseUri> change) {
     return new Site(
         name,
         heads.stream().map(change).toList(),
-        copies.stream()
-            .map(
-                it ->
-                    new Copy(name, it.shard(), it.index(), change.apply(it.uri()), it.behindHead()))
-            .toList(),
+        copies.stream().map(it -> it.with(change.apply(it.uri()), it.layout())).toList(),
         waitsForClosedTables);
   }
 

@@ -19,12 +19,29 @@ final class SitesReader {
     // readers, and a lost source takes its changes along. Use it for a site that is only read. See
     // journal/waiting-for-closed-tables.md.
     boolean waits = waitsForClosedTables(root).orElse(true);
+    // "tables" gives readers real tables, and applies a row for a third of the CPU. It is off since
+    // it needs Tidemark's extension on the server, and cannot yet be promoted. Turn it on for a
+    // site of one server that is only read. See journal/two-layouts.md.
+    Layout layout = layout(root).orElse(Layout.VERSIONS);
     replica.ifPresent(
-        uri -> sites.add(Site.ofOneServer(Site.DEFAULT, uri).waitingForClosedTables(waits)));
+        uri ->
+            sites.add(
+                Site.ofOneServer(Site.DEFAULT, uri)
+                    .waitingForClosedTables(waits)
+                    .withLayout(layout)));
     TomlSection all = root.section("sites");
     for (String name : all.keys()) {
       boolean thisWaits = waitsForClosedTables(all.section(name)).orElse(waits);
-      site(all, name).ifPresent(site -> sites.add(site.waitingForClosedTables(thisWaits)));
+      Layout thisLayout = layout(all.section(name)).orElse(layout);
+      site(all, name)
+          .ifPresent(
+              site -> sites.add(site.waitingForClosedTables(thisWaits).withLayout(thisLayout)));
+      if (thisLayout == Layout.TABLES && all.section(name).has("shards")) {
+        all.reportProblem(
+            name,
+            "site " + name + " has shards, which the layout \"tables\" cannot have",
+            "Write layout = \"versions\" under [sites." + name + "], or give it one replica.");
+      }
     }
 
     List<String> databases =
@@ -56,6 +73,10 @@ final class SitesReader {
     return replica
         .map(uri -> Site.ofOneServer(name, uri))
         .or(() -> heads.flatMap(front -> shards.map(back -> Site.ofShards(name, front, back))));
+  }
+
+  private static Optional<Layout> layout(TomlSection section) {
+    return section.get("layout", value -> Layout.parse(TomlSection.text(value)));
   }
 
   private static Optional<Boolean> waitsForClosedTables(TomlSection section) {
