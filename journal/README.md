@@ -1,7 +1,7 @@
 # The design journal
 
 Each entry records one decision: the problem, the options, what was measured, and what went wrong. An entry describes the code as it was
-when the entry was written, so its figures may be out of date. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the present design and defines
+when the entry was written, so its figures may be out of date. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the present design, [the glossary](../ARCHITECTURE.md#glossary) defines
 Tidemark's own terms, and [docs/performance.md](../docs/performance.md) has the final figures. The programs behind the measurements are in
 [experiments/](experiments/README.md).
 
@@ -26,13 +26,16 @@ Start here.
 | [writing-before-the-gate](writing-before-the-gate.md) | Writing a batch while the queues flush it, publishing in one commit, and each stage's age |
 | [statements](statements.md) | The statements that write a batch, and how they are sent |
 | [collecting](collecting.md) | When undo tables are vacuumed and tables analyzed |
+| [start-and-drain](start-and-drain.md) | Loading a start's classes ahead, since removed; the JVM's pauses; why WAL insertion limits a drain; what the source keeps |
 | [what-ddl-and-a-start-cost](what-ddl-and-a-start-cost.md) | Why a small migration decides the p99 of `core`; the first start; a rewrite |
 | [physical-rows-into-frames](physical-rows-into-frames.md) | How the physical decoder supplies the rows, and what that costs |
 | [rows-in-runs](rows-in-runs.md) | Capture's rate, the age of its frames, and a failover amid a batch |
+| [fault-costs](fault-costs.md) | What each fault cost before the first release |
 | [early-figures](early-figures.md) | All measurements from before the first release |
 | [in-step](in-step.md) | How far one channel may apply ahead of the slowest |
 | [large-transactions](large-transactions.md) | Where a large transaction's changes wait until it commits |
 | [early-writes](early-writes.md) | Writing a large transaction while it is open, hidden and revocable |
+| [batch-limits](batch-limits.md) | The batch beside a standby; 50 million rows, aborts, a new capture and readers; a rewrite beside a long report |
 | [shards](shards.md) | Spreading a replica over several servers, and reading it through `postgres_fdw` |
 
 ## Tables and values
@@ -57,6 +60,8 @@ Start here.
 | [schema-changes](schema-changes.md) | Applying DDL at its own LSN on all channels; the first design |
 | [schema-tracking](schema-tracking.md) | The present way of detecting schema changes on the source |
 | [following-ddl](following-ddl.md) | The cost of DDL when there are thousands of tables |
+| [what-is-left-of-the-lag](what-is-left-of-the-lag.md) | Each stage of the lag beside its floor; other paces of flushes; keeping pushed frames through DDL; why the goals for lag stay missed |
+| [ddl-beside-rows](ddl-beside-rows.md) | Writing rows while a schema change is made; where its time goes; loads that nobody tuned to |
 | [ddl-in-groups](ddl-in-groups.md) | Applying consecutive schema changes together |
 | [quarantine](quarantine.md) | Closing only the affected table when a row or DDL fails on the replica |
 | [waiting-for-closed-tables](waiting-for-closed-tables.md) | Holding a site at the last LSN at which no table was closed |
@@ -70,11 +75,13 @@ Start here.
 |---|---|
 | [resumable-sync](resumable-sync.md) | Resuming the initial sync after a crash |
 | [giving-way](giving-way.md) | Keeping a sync's locks from blocking DDL on the source |
+| [first-start](first-start.md) | The first start on 1,000 small tables, and on many shards |
 | [resync](resync.md) | Resyncing one table while the others keep replicating |
 | [resync-snapshots](resync-snapshots.md) | Getting a snapshot for a resync without waiting for unrelated transactions |
 | [resync-speed](resync-speed.md) | Making a resync quick when sites wait for it |
 | [full-resync](full-resync.md) | Resyncing everything in place after the replication slot is lost |
 | [rebuilding-from-the-source](rebuilding-from-the-source.md) | Rebuilding a replica database that has no peer to be filled from |
+| [three-ways-to-fill](three-ways-to-fill.md) | What the initial sync, a resync and a rebuild share, and why they are not one job |
 
 ## Failures
 | Entry | Subject |
@@ -85,6 +92,8 @@ Start here.
 | [lost-queue-node](lost-queue-node.md) | Losing a bookie without a pause in replication |
 | [old-disks](old-disks.md) | A bookie or ZooKeeper server that restarts with an outdated or empty disk |
 | [two-of-three](two-of-three.md) | Proving a disk current while a peer is dead; replacing and stopping a node |
+| [changing-nodes](changing-nodes.md) | Replacing, adding and removing ZooKeeper servers and bookies while they run |
+| [handing-over](handing-over.md) | What a planned stop or a lost leader costs, and warm spares |
 | [slow-machines](slow-machines.md) | Moving a role from a machine that is slow or half cut off |
 | [reading-without-a-gate](reading-without-a-gate.md) | How a head whose lease has ended knows that it is still the active one |
 | [following-the-primary](following-the-primary.md) | Leaving a silent source as soon as its standby is promoted |
@@ -107,6 +116,9 @@ Start here.
 | [pause-and-wait](pause-and-wait.md) | The `pause` and `wait` commands |
 | [verify](verify.md) | Comparing source and replica at one LSN while both keep changing |
 | [promotion](promotion.md) | Turning the replica into an ordinary writable database |
+| [changing-sites](changing-sites.md) | Adding and retiring sites and nodes with no restart |
+| [more-readers](more-readers.md) | Full copies behind a balancer |
+| [replan](replan.md) | Changing the channels at one LSN |
 | [switchover](switchover.md) | Reversing the direction, with no table copied |
 | [quick-promotion](quick-promotion.md) | Stopping writes for seconds, whatever the number and size of the tables |
 | [definitions-from-outside](definitions-from-outside.md) | Collecting the defaults, constraints, views and grants that promotion needs |
@@ -115,6 +127,7 @@ Start here.
 | [same-meaning](same-meaning.md) | Casts, operators, checks, settings and memberships for the carried definitions |
 | [cheaper-view](cheaper-view.md) | What a table's view costs a look-up and a scan |
 | [partitions-for-readers](partitions-for-readers.md) | Excluding partitions, JIT, and attaching beside readers |
+| [rolls-behind-heads](rolls-behind-heads.md) | Why a roll of partitions stopped a site with heads, and how it spares readers there |
 | [gathering-shards](gathering-shards.md) | Promoting shards into one database |
 | [closing-the-old-source](closing-the-old-source.md) | Stopping the source in a planned promotion |
 | [contents-outside-the-wal](contents-outside-the-wal.md) | Large objects and unlogged rows in a promotion |
@@ -149,6 +162,10 @@ Start here.
 | [old-snapshots](old-snapshots.md) | Limiting the slowdown that a reader's long transaction causes |
 | [fan-out](fan-out.md) | Pushing aggregates down to the shards |
 | [many-machines](many-machines.md) | The bottlenecks on the way to ten times the bank's load |
+| [many-machines-figures](many-machines-figures.md) | The figures of those runs |
+| [separate-machines](separate-machines.md) | What the source keeps, the highest load and the cost of each lost machine, on twelve machines |
+| [core-day](core-day.md) | Half an hour of `core` from PostgreSQL, with readers |
+| [undo-growth](undo-growth.md) | Why undo grew through that day, and compacting tables that have cooled down; the limits of large values and of cold data |
 | [bank-day](bank-day.md) | The first run of `bench --day` |
 | [what-the-fixes-of-format-7-cost](what-the-fixes-of-format-7-cost.md) | Lag and drain beside a batch, against `c97154d8` |
 
@@ -160,8 +177,11 @@ Start here.
 | [loading-the-source](loading-the-source.md) | Making a real PostgreSQL commit 25,000 transactions a second |
 | [fuzzer](fuzzer.md) | Random DDL, with the replica's answers checked against the source |
 | [promise-checks](promise-checks.md) | The black-box fault tests: each run, and what it found |
+| [fresh-machine](fresh-machine.md) | A clone, the archive and an upgrade, tried by the documents alone |
 | [checking-the-tests](checking-the-tests.md) | Checking that each known defect has a test, and the causes of tests that failed now and then |
 | [postgresql-versions](postgresql-versions.md) | Testing on PostgreSQL 15 to 19 |
+| [wider-searches](wider-searches.md) | Searches that are too long for the suite |
+| [noticed-in-growth](noticed-in-growth.md) | What the work on growth noticed, and did not trace |
 | [suite-time](suite-time.md) | Where the test suite spends its time |
 | [names](names.md) | Which words names and messages use, and which old names were kept |
 | [ordinary-reader](ordinary-reader.md) | Why the tests read as an ordinary role |

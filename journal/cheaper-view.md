@@ -21,10 +21,12 @@ So no view of two tables with a guard counts rows within 1.5 times. A query that
 | One query in place of the guards' eight (`all_clear()`), and the LSN looked up only for a version that is newer than the plan, or replaced | 72 to 110 | 168 to 250 |
 | The tags tested in PL/pgSQL | 36 | 151 to 184 |
 | Seven calls in the row's test, and not ten; no SQL function for the planner to try to inline | 31 to 36 | 135 to 160 |
-| Each bound in a condition of its own again, which always looks the LSN up | **39** | **132 to 142** |
+| Each bound in a condition of its own again, which always looks the LSN up | 39 | 132 to 142 |
+| [The check of cursors](cutoffs.md#cursors); the view without its part of that took 41 and 138 in the same run | **42** | **149** |
 | The first release, which had no tags | 45 to 59 | 116 to 121 |
 
-With a kept plan that is about 1.3 times the first release's look-ups. With planning it is 0.85 times: each subquery in the view costs the planner about 15 µs, and cut-offs 12.
+With a kept plan that is about 1.3 times the first release's look-ups. With planning it is 0.8 times: each subquery in the view costs the planner about 15 µs, and cut-offs 12.
+In a profile no function has more than 4%: the time goes to walking and copying the view's expressions.
 
 | Times a plain table | Now | First release |
 |---|---|---|
@@ -33,6 +35,35 @@ With a kept plan that is about 1.3 times the first release's look-ups. With plan
 | `LIKE` | 1.7 | 1.6 |
 | `GROUP BY` | 1.8 | 1.8 |
 | A hash join with `GROUP BY` | 1.6 | 1.6 |
+
+## What each part costs
+[`parts.py`](experiments/views/parts.py) leaves one part out of the view at a time. The least of 120 samples, on the busy machine; the first release took 52 and 129 µs there a minute earlier.
+
+| The view | Kept plan, µs | With planning | `count(*)`, ns for a row |
+|---|---|---|---|
+| Whole | 47 | 157 | 143 |
+| Without the check of cursors | 46 | 144 | 130 |
+| Without the tags | 35 | 123 | 111 |
+| Without the index condition for old snapshots | 44 | 157 | 144 |
+| Without the two bounds | 31 | 127 | 107 |
+| **The guard alone, which hides no row** | **18** | **68** | **81** |
+
+Twice the first release's look-ups is 64 µs with planning, and 1.5 times a plain table's count is 34 ns. **A view that tests no row at all misses both.** With a kept plan the goal is 26 µs, which leaves 8 for bounds and tags that cost 27.
+
+The planner's three calls take 26 µs together: `floor()` 12, `is_cursor_planning()` 8 and `is_long_transaction()` 6. One function for all would save perhaps 10, and was not built.
+Bounds and tags in one test, by `width_bucket()` over an array, would save two subqueries, and by estimate cost a scan a quarter more. Not built.
+
+## On a machine of its own
+One run of [`quiet.sh`](experiments/views/quiet.sh) on 32 cores, each pair of servers on two of them, while the bench ran on 24 others. Every time was about twice the best on the shared machine, so only the ratios count.
+
+| | Plain table | First release | Now | |
+|---|---|---|---|---|
+| Look-up, kept plan | 4.3 µs | 103 | 85 | 1.2 times the first release's rate |
+| With planning | 23 µs | 290 | 342 | 0.85 times |
+| `count(*)` | 1 | 4.3 | 5.9 | |
+| `sum` of a `numeric` | 1 | 2.4 | 2.8 | |
+| `LIKE`; `GROUP BY` | 1 | 1.6 | 1.9 | |
+| A hash join with `GROUP BY` | 1 | 1.4 | 1.7 | |
 
 ## Wrong guesses
 - The guards were thought to be the cost. More than a third was PostgreSQL finding the C function behind an alias in `LANGUAGE internal`: it compares the name with those of all built-in functions in turn, for each call in each scan of each execution.

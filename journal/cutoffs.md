@@ -58,6 +58,24 @@ the guard and the rows at the present and the list in the past. So the check is 
 where they are made would miss all that a spare head had not followed. So the source says which reports replace code, each copy adds those objects to its cut-offs, and a statement that uses one is refused.
 [That search has since been replaced](closed-books.md), and a name that moves now keeps the earlier state.
 
+## Cursors
+
+This is the work of `94ff4fc9`. Since the merge, only sessions that have [confirmed a cut-off](closed-books.md) mark their cursors.
+
+[A cursor mixed two states](bugs/a-cursor-follows-a-change-of-as-of.md) if the setting changed between two fetches. No code of ours runs at a `SET`.
+
+| Option | Against |
+|---|---|
+| The planner makes the choice a constant | No `SET` invalidates a plan. A function that a cursor calls has plans of its own |
+| Only a procedure chooses a cut-off, and refuses while a cursor is open | It also ends [the promoted table's wrong answer](bugs/a-promoted-table-ignores-as-of.md). But `SET`, `PGOPTIONS` and a role's settings are what tools can use. [Built](experiments/cutoffs/chosen-by-a-procedure.patch), and given up with one test still failing |
+| Refuse while a cursor is older than the session's first read at a cut-off | A driver's cursor with a kept plan looks the same |
+| Note each cursor's value in a setting | Fails in a parallel query, and `RESET ALL` clears it with the value |
+| Note it in an advisory lock | `pg_locks` stops the whole lock table, for each query of each driver that uses cursors |
+| **Note it in the name of a second cursor** | A look at `pg_cursors` in each query |
+
+The note has to be made when the cursor is opened, and not at its first fetch. Initial partition pruning is the one thing that calls a function then. It would cost every query the planning of a partitioned table,
+so the planner keeps it only for `DECLARE` and `OPEN`. A driver's cursor and a loop fetch at once.
+
 ## How it was checked
 
 [Random histories](experiments/cutoffs/random_history.py) of changes, large transactions and DDL gave no wrong answer in 7,280 at cut-offs, on a single server and a head; 452 were refused.
@@ -93,3 +111,16 @@ Undo was not yet flat with the pins. It grows until every row that changes at al
 | A standby without | 25,149 / 37,356 / 37,585 | 11 | 1,507 | 1,223 | 0 |
 
 Nearly all of Tidemark's p99 there is the source's own commit time. Why the source stalled in that run was not traced.
+
+Two later runs on 32 cores, one each. [`cutoff.py`](experiments/views/cutoff.py) changed each of a million rows, and then 1.9 million times those that are hot. The cut-off kept 169 MB.
+A cut-off keeps one version of a row, so no age brings more versions than that; one of 30 minutes was not run.
+
+| At the cut-off, times a current read beside it | |
+|---|---|
+| A look-up, with a kept plan and with planning | 2.6 and 1.5 |
+| A sum of 10,000 rows, and of all | 1.3 and 1.1 |
+| `GROUP BY` | 1.2 |
+
+`bench --source postgres --workload core --phases lag --seconds 105 --warm-up 10 --readers 180,18,2 --pin`, at 118,000 rows a second: p50 95 ms, **p99 6.3 s,** and 37 s above 1 s. No report was cancelled, 7 of 59,699 reads were refused, and none was wrong.
+The source's own commits had a p99 of 3.9 s: it took 9.5 cores, the replica with its readers 14.4, and the machine's processors waited for their host's. So that run does not show the replica's limit, and the goal of 100 ms needs a source on a machine of its own.
+Undo grew evenly from 143 to 836 MB, and was **not flat.** That was before cooled tables were compacted.

@@ -4,8 +4,8 @@
 
 Unless stated otherwise, figures are from one virtual machine with 32 cores (AMD EPYC), ext4 with fsync on, Java 25, PostgreSQL
 18, the cluster shape `small`, 40 channels, and skewed keys. In none of these runs did Tidemark give a wrong answer or refuse a
-read. [The bench](../docs/bench.md) says what the figures mean. [Scale](../docs/scale.md) has results from many machines,
-[a source across a network](../docs/scale.md#a-postgresql-source-across-a-network) and [how to size a cluster](../docs/scale.md#sizing-a-cluster).
+read. [The bench](../docs/bench.md) says what the figures mean. [Scale](many-machines-figures.md) has results from many machines,
+[a source across a network](many-machines-figures.md#a-postgresql-source-across-a-network) and [how to size a cluster](many-machines-figures.md#sizing-a-cluster).
 
 On this page:
 
@@ -41,7 +41,7 @@ On this page:
 | [200 readers](#readers): each kind within twice plain tables | **Missed** | Look-ups 2.04 to 2.10 times; in old snapshots 3.5, and sums there 2.6; the rest under 2 |
 | 200 readers: lag p99 within twice the p99 without readers | Met without old snapshots, **missed** with them | 34 to 49 ms and 561, against 26 to 37 |
 | [The bank day](#the-bank-day) stays flat | **Missed** while the snapshots are held | p99 6.5 s, worst 18.4 s, 105 s above 1 s; undo 4.4 GB and then 0.1; memory flat |
-| Aggregates get faster with shards | Met [up to ten shards](../docs/scale.md#aggregates) | A sum took 1,092 ms on one shard, 246 on ten and 404 on thirty, on an earlier commit |
+| Aggregates get faster with shards | Met [up to ten shards](many-machines-figures.md#aggregates) | A sum took 1,092 ms on one shard, 246 on ten and 404 on thirty, on an earlier commit |
 
 The runs are short, and the machine's host has other tenants. Its memory was [written once beforehand](#the-initial-sync). Tidemark,
 [the baseline](baseline.md) (`c4e923e`) and the peers ran in turn, each round with a fresh seed. Cores are medians, as
@@ -162,7 +162,7 @@ with one fsync for each transfer.
 | With Tidemark | 19,429 (89%) | 17,673 (**81%**) | 21,433 (94%) | 17,465 (96%) |
 
 The replica and the queue share the source's disk and cores here.
-[On a machine of its own](../docs/scale.md#a-postgresql-source-across-a-network) the source kept 87 to 90%.
+[On a machine of its own](many-machines-figures.md#a-postgresql-source-across-a-network) the source kept 87 to 90%.
 
 ## From the generator
 ```
@@ -314,3 +314,51 @@ Each cell lists the three runs in order, with the worst in bold where they diffe
 
 Of 216,027 reads checked none was wrong, and 398 reads were refused, all on `core` (184 by the old code, 117 with logical decoding, 97 with physical);
 no run failed or was cut off, but in the third round of `4a7ed259` and the standby the cores waited 334 s in all for the host, against 4 to 41 s in the other rounds.
+
+## The scenarios
+
+At full size, from the generator, on 32 cores; one run each unless more are given. Every promise was kept, and no node was above 974 MB resident.
+
+| Run | Result | Goal |
+|---|---|---|
+| `stall lock` | Cause named in 1.1 s; 3.6 million changes queued; lag under 1 s again after 2.9 s | 2 s; 3 million; 15 s |
+| `stall lock --stretch 10` | 36 million changes held; at most 479 MB resident and 27 MB of heap; 42 s to recover, on a disturbed host | 1 GB; 512 MB |
+| `stall queue` | 0.8 s; 3.6 million; 7.5 s; 483 MB resident | As for `stall lock` |
+| `quiet idle`, `elsewhere` | p99 46 ms, and 158 ms after the silence; the LSN trails another database's WAL by 122 ms | 250 ms |
+| `quiet heartbeats`, `manifest` | Cause named in 0.8 to 1.0 s; with manifests, p99 at most 56 ms while cut off | 2 s |
+| `batch commit` | Three runs on `2fe6e39`, with the machine's memory [written once beforehand](#the-initial-sync): p99 136, 133 and 136 ms while open; worst lag 6.00, 5.37 and 5.67 s after the commit ([why it is no less](log-records.md)). Earlier, 103 ms and 6.1 s; with other numbers of connections, 6.3 and 6.4 s, and **305 ms** and 8.1 s as the first run on a fresh machine | 250 ms; 10 s. The [aim of 5 s](#the-large-batch) is missed |
+| `batch` with a kill of capture, worker, replica | Lag under 1 s again after 13, 15 and 31 s | |
+| `in-step catch-up` | 1.07 of the unlimited speed, on a disturbed host | 0.5 |
+| `in-step time`, `log`, `one-byte` | The skew limit held. After the replica was killed, `time` took 11 to 29 s in seven kills, of which 9 to 24 were PostgreSQL's own recovery, and [once 75 s](in-step.md#after-a-crash-of-the-replica); `log` 15 s | |
+| `throttle cap`, `disk`, `large` | Lag under 1 s again after 4, 7 and 12 s | |
+| `crash zombies`, `random` | A worker replaced in 2.0 s, capture in 3.3 s; 29 s after everything was killed | |
+
+Of these, `stall lock`, `quiet`, `in-step catch-up`, `log` and `one-byte`, `throttle` and `crash` date from before schema changes
+and the present failover. The runs below were made on `2cf6c81`, two at a time, with 16 cores each. Every promise was kept.
+
+| Run | Lag under 1 s again after | Largest node, resident |
+|---|---|---|
+| `stall queue --stretch 10`, 36 million changes held | **147 s** | 645 MB; a stalled channel [spills its frames to disk](lost-queue-node.md) |
+| `throttle disk` | 9 s | 703 MB |
+| `batch kill-worker`, `kill-replica` | 18 and 41 s | 539 and 671 MB |
+| `crash random` | 48 s, after everything was killed | 860 MB |
+
+### Scenarios from PostgreSQL
+
+These ran at full size with `--source postgres --rate 15000`, **not at the bank's load**. Offered 25,000 a second, this source committed
+22,800. At 20,000 it was still working off its slow start when a short trial ended. One run each, on 32 cores; every promise was
+kept, and no node was above 597 MB.
+
+| Run | Result |
+|---|---|
+| `stall lock`, `queue` | Cause named in 0.9 s; 2.2 million changes held; lag under 1 s again after 1.1 and 5.9 s |
+| `quiet manifest` | Cause named in 0.5 to 1.4 s; p99 183, **375** and 185 ms during the three interruptions |
+| `batch commit` | Open for 35 s and not 20, with **p99 5.7 s** meanwhile; **worst lag 15.9 s** after the commit. Lag counts from when a transfer was due, so it includes the source's own delay. Later, at the bank's load and [beside a subscription](#the-large-batch): 26 to 46 s against its 47 to 104 |
+| `in-step time` | The skew limit held. Lag under 1 s again 19 s after the batch, 6 s after the stall, and 26 s after the replica's kill |
+| `throttle cap`, `slot` | Lag under 1 s again after 11 and 22 s; warned 1 s after the slot held half of its limit |
+| `crash random` | 53 s after everything was killed; reads refused for at most 25 s |
+
+The other variants ran from PostgreSQL at full size with `--rate 2000` (`one-byte` at its own 20), on 8 cores of an overloaded
+machine, so their times say nothing. One broke a promise. In `throttle disk`, capture's heap filled when the disks came back, and
+it lost its connection to the source: the frames in flight were limited only in bytes, and a light load's frames are tiny. Their
+number is now limited too. With the same seed the promise then held, and the heap peaked at 239 MB and not 511.

@@ -109,4 +109,4 @@ A lost physical connection leads to such a change: the next stream begins with t
 If the walsender's stream has adopted the rows by then, they are revoked with it. The remedy would be to let a reconnection keep the physical decoder's head start.
 
 An index that is created just after a rollback is built on rows that are yet to be revoked. If its expression fails on one, it is tried again every 2 s until they are gone.
-The full-size `rollbacks` and `spares` scenarios, 50 million rows, and the times of readers during a batch were not measured.
+Aborts, a killed capture, 50 million rows and readers were [measured later](batch-limits.md).

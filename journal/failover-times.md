@@ -1,10 +1,10 @@
 # The failover goals that were missed
 
 ## The problem
-The goals are 0.5 s of lag for a lost bookie, ZooKeeper server or copy, and 3 s for capture. [Earlier tests](../docs/faults.md#the-black-box-test) gave 6.2 s for
+The goals are 0.5 s of lag for a lost bookie, ZooKeeper server or copy, and 3 s for capture. [Earlier tests](fault-costs.md#the-black-box-test) gave 6.2 s for
 a bookie's slow disk, 2.4 s for a ZooKeeper server, 3.0 s for a frozen copy and 8.3 s for capture from PostgreSQL.
 We measured each again on 18 virtual machines at 5,000 transactions a second ([the scripts](experiments/failover)). Each machine also logged the stalls of
-its own processor, disk and network, to rule those out. The figures here are single faults; [the final ones](../docs/faults.md#the-failover-goals) are in the docs.
+its own processor, disk and network, to rule those out. The figures here are single faults; [the final ones](fault-costs.md#the-failover-goals) are in the docs.
 
 ## Capture from PostgreSQL
 Six takeovers cost 2.4 to 3.7 s. The logs of capture and the source showed where the time went:

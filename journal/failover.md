@@ -61,7 +61,7 @@ at the bank's load fell behind for 45 s. The likely cause is that Java's cipher 
 writing 20,000 entries to a ledger of its own; its cipher code had been compiled when we first looked, 15 s later.
 
 In `scenario failover --variant blackout`, pausing each ZooKeeper server in turn gave a worst lag of 0.46 s, and 8 s without a ZooKeeper
-quorum gave 0.20 s. Pausing the gate, a head and a copy together gave 4.1 s of lag, and readers had no answer for 3.8 s. See also [the cost of other faults](../docs/cluster.md#what-a-fault-costs).
+quorum gave 0.20 s. Pausing the gate, a head and a copy together gave 4.1 s of lag, and readers had no answer for 3.8 s. See also [the cost of other faults](fault-costs.md#on-one-machine).
 
 ## Readers of a lost copy
 The gate queries every copy *through the head* (`CopyHealthProbe`), so it sees what readers see. It moves readers to another copy when the answer is

@@ -129,7 +129,7 @@ This was the changelog of `c980b8b9`. It compares that commit with `59a5d1f1`, a
 
 ## Changed
 - The release archive no longer reads a `generator://` source. A clone of the repository still does.
-- [Shorter failovers](../docs/faults.md#the-failover-goals) for capture, a bookie that returns or has a slow disk, and ZooKeeper. On a source of 16 or newer, run
+- [Shorter failovers](fault-costs.md#the-failover-goals) for capture, a bookie that returns or has a slow disk, and ZooKeeper. On a source of 16 or newer, run
   `tidemark grants` again: capture now calls `pg_log_standby_snapshot()`.
 - [Schema changes](../docs/schema-changes.md) are judged by the state of the catalogs, and checked again at intervals without the event trigger.
   Any `ALTER TABLE` that rewrites a table, `int` to `bigint` too, now copies that table again.

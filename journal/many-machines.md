@@ -1,6 +1,6 @@
 # Ten times the bank
 
-The figures are in [docs/scale.md](../docs/scale.md). Here are the bottlenecks, in the order in which we met them. To tell them apart, the gate and
+The figures are in [a file of their own](many-machines-figures.md). Here are the bottlenecks, in the order in which we met them. To tell them apart, the gate and
 each capture logged every second how far behind each stage was: reading the source, the watermarks, the best copy of each shard, the copy that the head reads, and the head.
 
 ## One capture is not enough

@@ -72,6 +72,9 @@ sequences of [the disks' heartbeats](two-of-three.md), which are made on first u
 
 `tidemark.promotion_step` has three more columns in format 6. No upgrade touches a promoted database, so `promote` adds them when it is run there again.
 
+In format 8 the first catalog after the set-up's may be stored as a delta, whose `previous` is 0. Format 7 stored that one whole, which is still read.
+A relation whose last read limit was lifted keeps an entry without limits, in a record that format 7 did not have.
+
 The message `OpenSeveral` is new in format 6, and needs no step: a single table is still reopened by `Open`.
 
 ## What it costs
@@ -90,6 +93,11 @@ Each table's view is made again whether or not it has changed, so a long report 
 release that leaves the views alone; that is not built.
 
 A [switchover](switchover.md) adds the znode `/direction`, the file `direction.json`, `Setup.lsnEra` and the table `tidemark.lsn_offset`. Where they are absent there has been none, so format 6 needs no step for them.
+
+In format 8 the znodes `/handovers` and `/declared-indexes` start empty. A head gains the empty table `tidemark_data.attached`.
+
+A [reload](changing-sites.md) adds the znode `/topology` and the file `topology.json`; where they are absent the configuration files count. Three more znodes that begin with `/topology-` only pass messages between nodes and a command.
+The record of a site's active head gains `copies`, which the first gate fills in. A retired database gets the table `tidemark_data.retired_site`, and is never upgraded.
 
 ## Wrong guesses
 

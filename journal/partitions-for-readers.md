@@ -41,9 +41,37 @@ The last needs these changes. Columns are altered through the top parent, and no
 A resync's new storage cannot be attached beside the old, so a waiting site needs the union meanwhile. A promotion and a switchover detach and attach where they now change inheritance. Stored partitions need a scan each to convert.
 The view would then never be replaced, which would also end the work for each partition, and the wait under a user's own view.
 
-A tree of SQL functions that the planner inlines only if it cannot exclude them would prune with no new layout. It was dropped on paper: a subquery that is not flattened gets no index probes from a join, and no ordered scan.
+## A tree of groups
+The partitioned layout touches every kind of schema change, the resync and the promotion, and was again too much for the time. What was built leaves the storage alone (`PartitionGroups`, `groups.sql`).
+
+About six neighbouring partitions form a view. Above those is a tree of SQL functions with 16 branches each, which the planner inlines only where it cannot exclude their ranges.
+But a subquery that is planned late gets no index probes from a join, and no ordered scan: a join could then read years of rows. And the planner flattens before it knows any condition.
+So the root has both ways, and chooses by the words of the statement. It takes the tree only for one that can use neither a probe nor an order. The rows are the same either way.
+
+1,095 partitions, PostgreSQL 18, with planning; the least of 8 on a very busy machine ([`parent.py`](experiments/views/parent.py)). The flat union's figures are from the same view, with a join that makes it take that way.
+
+| ms | Source | Flat union | Tree |
+|---|---|---|---|
+| A look-up by key | 0.02 | 184 | **4.6** |
+| One day's total, 100,000 rows | 9.3 | 251 | **34** |
+| A month's total, 3,100 rows | 1.3 | | 13 |
+| All 210,000 rows | 42 to 88 | 493 | 437 |
+| Locks for one day | | 5,683 | 75 |
+
+**The goal of three times the source is still missed.** Each level reads its 16 branches from the catalog for each plan, and the check for `ONLY` took up to 2 ms, as it looks at every function of the database.
+A row passes two more subquery scans: in one sample the day's execution took 62 ms against 42. So beyond about a million rows the tree is the slower way, by up to a half. Only the partitioned layout ends both.
+
+The check for `ONLY` now searches texts only if the word is in one of them, and keeps its plans: 0.95 ms became 0.45 by the first, and 0.24 by both. That is saved for each plan of any parent, also a small one.
+A look-up went from 4.7 to 2.7 ms by that, in one session on the busy machine. The scan of the functions had been blamed, and is the smaller part.
+What is left is mostly the tree: its two levels are 300 kB of node text, which each plan parses anew. A view of one partition takes 0.17 ms, which is already six times the source's look-up.
+In [the run beside the bench](cheaper-view.md#on-a-machine-of-its-own), a look-up took 8.5 ms for the source's 0.09, one day's total 74 for 34, and that day in a join 192 for 16.
+
+A roll now makes 18 functions anew, and keeps 178. Two rolls took 1.4 and 0.75 s from the source's statement to the reader, where 1.4 to 2 s had been measured before.
+
+The tests of partitions, large schema changes, promotion and the upgrade were also run once with groups for every parent of two partitions: 40 tests, all passed.
 
 ## The roll
+This is a single server's; [behind heads](rolls-behind-heads.md) it is much the same.
 If a reader holds a parent's view while no storage changes under it, the view is renamed in `pg_class` and left to that reader, and a new one takes its name and grants (`parents.sql`).
 A user's own view would go on with the old one, so then the change waits as before.
 
@@ -57,6 +85,6 @@ The view shows each member only for the LSNs at which it was one (`Attachments`)
 | Replace the parent's view in the publishing transaction | Older snapshots would still be refused |
 | **A function that finds the storage when it runs** | Only a reader below the member's last LSN calls it, and only if the bounds do not exclude it. It reads the whole partition, with no index |
 
-Readers of the old view have a dropped partition's storage locked, so that is set aside only when they are done. A roll still makes the whole view again: 1.4 to 2 s at 1,095 partitions, on a busy machine.
+Readers of the old view have a dropped partition's storage locked, so that is set aside only when they are done.
 
 After `ADD COLUMN` the planner refuses a query that uses the new column below its LSN (`AddedColumns`). Showing the default there, as PostgreSQL does for an old snapshot, would give new readers nulls where the same transaction has filled the column.

@@ -1,6 +1,6 @@
 # The promise checks, as they were run
 
-[docs/promises.md](../docs/promises.md) has the method and the latest results. These are the earlier runs, the newest first. Each section is true of the commits
+[docs/promises.md](../docs/promises.md) has the method. These are the runs, the newest first. Each section is true of the commits
 that it names, and so is what it calls open.
 
 ## What the passes on `47c6d030` found
@@ -23,6 +23,136 @@ Those cores are too few for the cluster, so it ran with `--rate 20 --ddl 0.3 --p
 | 39. A waiting site's tables stay readable | Behind a head, [a resynced table refused](bugs/renamed-table-refuses-while-another-shard-is-stalled.md) for up to 8 s |
 | 43. No statement waits on the source | [An index build waited for the sync or `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md) |
 | 49, 136. The status lists the closed tables | A new gate listed those of the first sync again, for up to 5 s |
+
+The next three sections are from `94ff4fc9`, which grew from `c97154d8` without the fixes that `47c6d030` has.
+
+## Before release 0.2.0
+
+**None of 267,752 reads was wrong or went backward, and no commit was found lost,** in nine passes with 128 faults. One stall is new:
+[capture keeps its role while a table is closed](bugs/no-role-moves-while-a-table-is-closed.md). **`cluster` has not run to its end on this code.**
+
+Each pass ran once, on nine cores, with the usual limits. *Busy* is the use of those cores. `batch` and `replans` shared them, and the passes on `665d58de` ran beside the whole test suite.
+
+| Commit | Pass | `--rate` | Commits a second | Busy | Pressure | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|---|---|---|
+| `dc5dd139` | `ordinary` | 240 | 153 | 94% | 63% | 53,251 | 15 | 0 | 21, 82 |
+| `dc5dd139` | `nodes` | 160 | 110 | 97% | 77% | 43,367 | 7 | 0 | 27, 89 |
+| `dc5dd139` | `batch`, single | 400 | 166 | 93% | 46% | 11,239 | 12 | 0 | 22 |
+| `dc5dd139` | `replans`, single | 400 | 168 | 93% | 46% | 13,742 | 10 | 0 | 12 |
+| `dc5dd139` | `switchover` | 400 | 231 | 65% | 30% | 9,203 | 6 | 0 | None |
+| `dc5dd139` | `growth` | 120 | 89 | 97% | 67% | 34,676 | 9 | 0 | 12, 27, 43 |
+| `665d58de` | `cluster`, **ended after 10 of 16 rounds** | 80 | 63 | 99% | 88% | 65,182 | 26 | 0 | 12, 20, 25, 39, 43 |
+| `665d58de` | `switchover` | 80 | 62 | 93% | 74% | 14,403 | 6 | 0 | None |
+| `665d58de` | `single` | 80 | 67 | 77% | 42% | 22,689 | 37 | 0 | 12, 22 |
+
+The aim was the highest load without overload, and it was missed: the cluster's 13 machines and their readers filled nine cores at every rate that was tried.
+`cluster` was ended for lack of time, so it had no batch, no closing `verify` and no promotion. `cutoffs` did not run. The batches had a million rows.
+
+| Promise | What happened |
+|---|---|
+| 82 | **Broken again for a slow link,** with a lag of 36.5 s. A table had just been closed, so [capture kept its role](bugs/no-role-moves-while-a-table-is-closed.md). It held for the slow disks of a head, a copy and a node (6.1, 3.6 and 2.0 s), and for both half cuts (12.1 and 8.6 s) |
+| 89 | **Held for a dead node,** for the first time: the LSN stood for 3.0 s. For a running node it stood for 5.2 s, where 5 are allowed. The site was 15 s behind already. Not traced |
+| 21 | Both half cuts stopped the LSN for over 8 s: [that of capture](bugs/half-cut-capture-is-replaced-late.md) for 10.9 s, and that of the gate from its heads too |
+| 27 | A node took 11.2 and 6.6 s to exit. The manual allows 10 s for its handover, so the list now has that as a known breach |
+| 22 | A replica that restarted with `run` answered after 41.4 s amid the batch, and once after 5.3 s |
+| 20, 25 | Two rounds took 148 and 184 s, where 120 are allowed, at over 90% pressure. Both caught up by themselves |
+| 39 | A table refused for 31 s. It had been resynced just above the site's LSN, and one shard was locked, which fits [a known issue](bugs/renamed-table-refuses-while-another-shard-is-stalled.md) |
+| 12, 43 | The known breaches. An index build waited for up to 19 s |
+
+### What a review found
+
+The changes from `db4c1c6d` to `650738b3` were read where they touch existing tests, read limits, compaction, spent chunks, the claim of a channel and `lock_views()`. So were those from there to `665d58de`.
+No wrong answer or loss was found. A site that was retired and added again beside a closed table answered rightly, also after a power loss.
+
+| Test | Finding |
+|---|---|
+| `ReplanTest` | It took a new file for a copy of the rows, but compaction gives its large table one about 30 s after an autovacuum. With a pause of 130 s it failed. It now knows its two bloated tables by their OIDs, and passes with that pause. It would no longer notice a `TRUNCATE` and refill of those two alone |
+| The same, since `c45aac23` | Its read at a cut-off tolerates 40001, which is less strict than it was first written. The first try succeeded in three of three runs |
+| The scenario `switchover` | It compares files too. At the small size no table came near the 1 MB of waste that a compaction needs, in one run of a minute. A much slower or larger run could fail for that |
+| `ServerTimerTest` | It was changed after it had failed, and tells the same two cases apart as before. The product's floor had risen from 20 to 50 ms, so a node whose answers take between those now keeps its roles |
+| `ValuesTest`, `leftovers` | Live chunks still have to be gone at once. Spent ones may now go later, as designed, but have to go |
+| `failover`: `node-killed`, `node-frozen` | They no longer wait for the last node to catch up. The suite does not run them |
+| `VerifyTest`, `StoppedSourceTest`, `DefaultPrivilegesTest` | As strict as before, or stricter. The last allows one more function, which is new |
+
+## On `c021496a`
+
+**None of 72,637 reads was wrong or went backward, and no commit was lost.** The three passes ran once, side by side on 32 cores that were half busy, with the usual limits and load (80 transfers a second).
+So this is not the highest load that the machine would carry.
+
+| Pass | Minutes | Pressure | Transactions | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|---|
+| `single` | 7 | 14% | 27,576 | 18,659 | 37 | 0 | 12 |
+| `cluster` | 9 | 12% | 37,864 | 46,330 | 40 | 0 | 12 |
+| `single --timetable switchover` | 3 | 17% | 10,649 | 7,648 | 6 | 0 | 47 |
+
+- **12:** [a server with an old or empty disk](bugs/server-denies-a-name-that-exists.md) denied a name 99 times.
+- **47:** [`destroy` left a schema](bugs/destroy-leaves-a-schema-after-a-switchover.md).
+
+Every round caught up within 20 s. Four switchovers stopped writes for 2.2, 3.8, 2.0 and 2.7 s, by a client's clock; the command was killed in the second and third.
+Promises 22, 32 and 43 held, though the bugs behind 22 and 43 are open. The other timetables did not run on this commit. Of `selftest.py`, only the first 15 plants were tried, and all were found.
+
+### Two overloaded passes on `eaf94594`
+
+They ran beside the whole test suite, at 93% pressure, and were ended after nine minutes. Neither had a wrong read. Their times say little.
+
+| Pass | Reads | Faults | Broken |
+|---|---|---|---|
+| `single --rate 240` | 21,061 | 17 | 22, 43 |
+| `ordinary` | 37,386 | 7 | 12, 21, 43, 82 |
+
+The worst lag was 25.5 s beside the slow link, and 38 and 44 s beside the slow disks of a head and a copy. So **promise 82 has not been seen to hold for a slow link,** before its fix or after.
+Nor have the 5 s of promise 89 for a dead node, since `nodes` has only run overloaded.
+
+## While growth was being built
+
+Each pass ran once, with the usual limits, beside other work. *Pressure* is the share of time in which some task on the host waited for a processor.
+
+| Commit | Pass | Pressure | Reads | Faults | Wrong | Broken |
+|---|---|---|---|---|---|---|
+| `c97154d8` | `single` | 50% | 27,843 | 37 | 0 | 12, 22, 32, 43 |
+| `c97154d8` | `cluster` | 52% | 73,235 | 41 | 0 | 12, 20, 23, 43 |
+| `c97154d8` | `switchover`, given up | 40% | 3,451 | 3 | 0 | 23, 24 |
+| `9d3c55c1` | `switchover`, without `[plan]` | 60% | 9,036 | 6 | 0 | 85, 86; 57 by a fault of the check |
+| `9d3c55c1` | `replans`, single | 52% | 8,077 | 7 | 0 | 12 |
+| `9d3c55c1` | `ordinary` | 47% | 44,285 | 15 | 0 | 21, 82 |
+| `f2d35755` | `batch`, single | 55% | 9,742 | 12 | 0 | 22 |
+| `01f4ec87` | `growth` | 28% | 18,739 | 9 | 0 | 12 |
+| `01f4ec87` | `switchover` | 27% | 7,773 | 8 | **1** | 1, 2, 11, 17, 35 by that read; 12, 20, 47, 85, 86; 42, 56, 57 by faults of the check |
+| `72cab6b8` | `replans`, cluster | 47% | 26,586 | 12 | 0 | None |
+| `397478cb` | `switchover`, overloaded | 91% | 17,475 | 6 | 0 | 12, 47, 85, 86 |
+| `397478cb` | `nodes`, overloaded | 87% | 43,870 | 7 | 0 | 12, 43, 83, 89 |
+
+| Promises | What happened | Since |
+|---|---|---|
+| 20, 23 | After a full disk and a later restart, one node never started again: ZooKeeper's accepted epoch was below its current one. By reading, a leader goes on though it could not store that epoch. The file was mended by hand, so that the pass could go on | Fixed |
+| 23, 24 | A switchover forgot the file's `[plan]`, and `run` then refused every start | Fixed in `01f4ec87` |
+| 85, 86 | Every switchover failed, since a query had got a second parameter | Fixed in `f4ba52bf` |
+| 20, 85, 86 | The conversion of the old source lost a deadlock to an ordinary report | Fixed in `9e8aa44a` |
+| 1, 2 | The check's operator then removed the data directory. `run` synced anew into the half-converted database, and **an old table that the primary had dropped went on answering.** Each later `switchover` resumed the stale conversion, and failed | Fixed in `9e8aa44a` |
+| 85, 86 | A switchover was refused for a partition that the replica did not have yet | Fixed in `c021496a` |
+| 82 | At 2 Mbit/s to the node with capture and the gate, the LSN stood for all 35 s. The roles moved after 11 s, but their new node still waited, probably for the slow node's ZooKeeper server | That steps aside since `575ce119` |
+| 21 | [A capture that had lost the source alone](bugs/half-cut-capture-is-replaced-late.md) cost 10.5 s | Open |
+| 47 | [A schema stays after a switchover](bugs/destroy-leaves-a-schema-after-a-switchover.md) | Fixed |
+| 12, 22, 43 | The known breaches. A replica that restarted with `run` answered after 14 to 52 s, and an index build waited up to 28 s for `verify`. Two single errors with 42703 during a conversion were not traced | Open |
+| 32 | A schema change behind a reader took 16.8 s, where 10 are allowed. The replica began 7 s behind, and other work took its four cores | Not seen again |
+| 83, 89 | Under overload, readers waited 19.7 s after a power loss, and the LSN stood for 13.4 s while a dead node was replaced | Not traced |
+
+A replan held the LSN for 1.0 to 1.9 s. The worst lag beside a slow disk was 9.5 s for the active head, 1.1 s for a copy and 0.6 s for a node.
+Promises 8 and 36 held, and no round was merely late, so the late rounds on `2cc89278` were due to overload.
+
+The faults of the check were in its new timetable: its writers followed the last promotion, which made 167 more reads look wrong, and its two databases had different owners.
+A first `cluster` on four cores was ended after five minutes without a sync. Over half of their time went to the check's own readers, which reconnect after each error.
+
+### Tried as a new user
+
+On `b946b208`, with PostgreSQL 15 and passwords, by the documents alone: the demo and a first replica from a clone by a local URL; and an upgrade of `c980b8b9` under load, to the release archive,
+as an unprivileged user on Java 17. The host had Maven's downloads already. Both worked, but for two faults that are fixed since:
+
+- An ordinary role got 42501 for a view at a cut-off.
+- The new `check` passed an old installation with an `xml` column, which the new `run` then refused.
+
+Random cursors, savepoints and changes of `tidemark.as_of` gave 3,988 right rows and no wrong one, on a single server. But `SELECT tidemark.as_of('c1'), sum(v) FROM a` gave the present sum beside the cut-off's LSN,
+so that function is now a procedure.
 
 ## What the passes on `2cc89278` found
 
@@ -308,7 +438,7 @@ the time. Each fault was made once or twice, and the raw records are not kept.
 ## At the bank's load
 
 This test ran on commit `34f4b8a` and, after the fixes, once more on **`2fe6e39`**, before the gate was rewritten. Figures are from the second pass.
-[The scripts](experiments/audit) share no code with Tidemark. [faults.md](../docs/faults.md) has what each fault cost.
+[The scripts](experiments/audit) share no code with Tidemark. [faults.md](fault-costs.md) has what each fault cost.
 
 None of 377,322 reads was wrong or went backward, and no transaction at or below the consistent LSN was lost. In the first
 pass, none of 322,526 was.
@@ -349,7 +479,7 @@ would have differed one transaction earlier.
 | Errors can be retried | All were 40001 or of class 08 or 57, except for timeouts, `fan_out` once a promotion removes it, and [names that a server cannot know yet](../docs/cluster.md#reading). A table was reported not to exist 52 times while it did exist; the three of these errors that were printed came from a head with a full disk. Some 26,600 times that error was right, because the table had been dropped. Two errors at the time of the promotions are unexplained | **Not fully shown** |
 | Planned promotion loses nothing | The second site, under load, in 7 s. It had every commit; a key, a check, a foreign key and the sequence worked | Held |
 | `--source-lost` is whole, and not below any read | Shards in 10 s, a single-server replica in 9 s. Five commits were above the final LSN | Held |
-| Failover times | [faults.md](../docs/faults.md) | **Missed** then for a copy, a bookie's slow disk, and capture from PostgreSQL; [measured again since](../docs/faults.md#the-failover-goals) |
+| Failover times | [faults.md](fault-costs.md) | **Missed** then for a copy, a bookie's slow disk, and capture from PostgreSQL; [measured again since](fault-costs.md#the-failover-goals) |
 
 ### Breaking in
 

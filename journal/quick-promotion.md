@@ -22,7 +22,7 @@ Under the full load of `core`, on a machine of 32 cores that ran nothing else: P
 | `planned --tables=2000` | 1 | 5.0 s | 2.3 s | 22.2 s |
 | `lost --batch=5000000`, with `AFTER=24` | 1 | 10.4 s from the command's start | 9.2 s | 13.3 s |
 
-The batch had written 1.4 of its 5 million rows, and taking those back was most of 5.7 s. Near the batch's end that would be over 15 s; it was not run.
+The batch had written 1.4 of its 5 million rows, and taking those back was most of 5.7 s. [Later in the batch](#late-in-the-batch) it takes longer.
 The dry run's estimate is fitted roughly to the first two rows. Its rates for scans and for gathering shards are guesses.
 
 Each change, on four cores of a machine whose load average was 200 to 350, so only the ratios count. These are single runs of PostgreSQL 18 on
@@ -62,6 +62,24 @@ replica is sure to compare the keys as the source does. The promotion then no lo
 
 **One stored phase for each server** replaced the flags. `PromotionMachine` gives the remaining actions from those phases. The simulation kills it before and amid each action and
 between any two batches, and compares the steps that are done with a run in order.
+
+## Late in the batch
+`under_load.py lost --batch=5000000` now keeps the batch from committing, and kills the source when all its rows are written. A promotion now has as many sessions as apply had, 24 where it had 8.
+
+One run, on 32 shared cores at a load average of 115, with 2,000 transactions a second: **every table took writes after 13.5 s,** and 4.98 million rows were taken back.
+A run at the bank's load on a quiet machine was cut off by its time limit amid the rewinding. It had begun that after about 4.1 s, as this one had.
+
+| Part | Seconds |
+|---|---|
+| The start, the checks, the drain and the fence | 3.9 |
+| Deleting 4.98 million rows | 1.8 |
+| Moving 2.49 million back from undo, with their index entries | 5.8 |
+| Planning, converting and opening | 2.0 |
+
+The time grows with the batch, by 1.6 s for a million rows. It also grows if the source's last DDL came after its definitions were read: the unique indexes are then built, and not marked.
+That happened in a small run, and not in this one.
+
+Updating each row in place from undo was tried on 300,000 rows with one index. It took 7.2 µs of CPU and 270 bytes of WAL for a row, where deleting and inserting take 4.9 µs and 280 bytes.
 
 ## What is still slow
 - **A table with hundreds of partitions** is one transaction on one session, so that no reader finds a parent without a partition. PostgreSQL reads all bounds again for each

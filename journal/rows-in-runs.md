@@ -43,8 +43,31 @@ They are in [`trials.patch`](experiments/capture-rate/trials.patch). `-XX:+UseTr
 
 `core` at `--size 0.2` drained 2.4 million rows to the replica at 200,000 a second. Of those 12.1 s, 5.4 passed before the first visible commit, so it did 360,000 a second after that.
 
+## The compiler
+With `-XX:+LogCompilation`, C2's largest units in a backlog were TLS between `run` and its own bookie, and the ordering thread's whole way. Each had 4 to 16 kB of inlined bytecode, and most were compiled twice or more.
+`jvm.options` now keeps the methods at which those ways branch from being inlined. Unlike less inlining everywhere, that leaves apply's code alone.
+
+`rate.py` with 3 million of the bank's rows and a batch of 2 million, two runs each in turn, on four cores of a busy machine. So only the CPU counts:
+
+| | C2, s | The process, s |
+|---|--:|--:|
+| As it was | 9.9, 9.6 | 26.4, 24.9 |
+| TLS and Netty's pipeline and buffers are not inlined | 8.5, 8.2 | 25.4, 23.6 |
+| **Nor are fourteen steps of capture's** | 6.9, 7.3 | 22.3, 22.4 |
+
+**What is left.** In the second half of those runs everything but the compilers took 3.0 µs a row: 0.75 to print, 0.55 to order, 0.4 to read, and most of the rest in the queues. Four cores then allow 1.3 million rows a second even when warm.
+The goal needs 2.7 µs, so it takes the event for many whole transactions above, and a warm JVM as well.
+
+**`core`** got into the queues at 368,000 rows a second, with the nodes for capture and the queues on four cores of a quiet machine ([`traced.py`](experiments/capture-rate/traced.py), 1.2 million transactions, one run, with the replica draining meanwhile).
+C2 took 1.6 of those cores, printing 0.8, reading 0.34 and ordering 0.28.
+
+## From the source's flush to the frame
+`traced.py` takes the time at which the walsender sent a commit for that of its flush. On `core` at the full load the median was 8.4 ms, in one quiet run of 6 s after only 6 s of warm-up.
+At 600 transactions a second a commit was held for 7 µs, so the look at the catalogs is no part of that. It is the pacing: 41 frames are followed by a gap of 4.9 ms, or of up to 10 while they are not acknowledged.
+**The goal of 1.5 ms is missed by choice.** It would take a flush every 2 ms, whatever the disk does, which is 20,000 appends a second instead of 8,000 at most.
+
 ## The start
-In that run, after the JVM's own start: 0.5 s to read the set-up, 0.85 to take the queues over, 0.5 to check the source, 0.3 until the physical decoder took over, and about 2 for the first look and the first batch. The goal was 2.5 s in all.
+In the run of `core` at `--size 0.2`, after the JVM's own start: 0.5 s to read the set-up, 0.85 to take the queues over, 0.5 to check the source, 0.3 until the physical decoder took over, and about 2 for the first look and the first batch. The goal was 2.5 s in all.
 Nothing was changed. The steps follow each other, though the source's check and the first look need little of the queues.
 
 ## One journal sync for a flush

@@ -19,6 +19,7 @@ node leaves the gate. Safety is not involved: these are the takeovers that a kil
 
 ## Not moving back and forth
 - The suspect's *fastest* of seven answers is compared with the other's *median*. A pause for garbage collection, or one lucky answer, changes neither.
+- Most others must be far better, with half of the role's servers or more ([why](#saturated-machines)).
 - The other must be far worse with no server. Silence weighs more than slowness.
 - Work can be what makes a link slow, and an idle narrow link is quick. So a slow node stays demoted until there have been ten minutes without lag, and is no candidate
   meanwhile. If every link is too narrow, the role visits each node once, and stays with the last.
@@ -64,6 +65,54 @@ The worst lag, in one run each. Before, each but the apply node's was measured t
 | An apply node is cut off from its copy | 5.9 s | |
 | Capture has a narrow link | 8.4 s | **34 s,** at 2 Mbit/s on four overloaded cores. The demotion took 17 s, and the takeover 14 s |
 
+## Saturated machines
+Roles moved three times where all machines were merely busy:
+
+| Where | Role | Its answer | The rival's |
+|---|---|---|---|
+| 48 machines | Apply | 23 ms from a copy that it did not apply to | 0 ms, on that copy's own machine |
+| The same | Gate | 20 ms from one of 28 copies | 1 ms; an idle spare |
+| The promise check on four overloaded cores | Gate and apply | 21 ms from one of its copies | 0 ms, on the same cores |
+
+One server and one rival were enough. With 28 nodes and 16 servers that is 12,000 comparisons twice a second, and some pair always passes. The demotion probably made things worse:
+the apply node's copy had to go to another busy node, and never caught up, while a slow node stays demoted for as long as there is lag. **The wrong guess** was that work slows a machine by far less than eight times.
+
+| Change | What it ends |
+|---|---|
+| More than half of the rivals must be far better | A rival on the server's own machine, whose answers cross no link |
+| The node must be slow with half of the servers or more | One unlucky path among many |
+| The floor is 50 ms, and was 20 | A full machine beside an idle spare. A full link of 2 Mbit/s took 187 ms |
+
+`NodeComparisonTest` draws such machines, and in the simulation the leading gate is always late with one server. Not built: subtracting the node's own wait for a processor, which would hide a starved machine;
+and comparing only with rivals that have idle processors, which would hide a narrow link on a busy day.
+
+A second cause was in the timer, which renews its session every 30 s. It counted the pause and the new connection as silence. On starved cores two healthy spares were demoted in turn, at about those times; that this was why is a reading of the code.
+Silence now counts from a question, or from a connection that fails or takes 4 s.
+
+**30 saturated minutes then moved no role:** `scenario failover --variant saturated --workload core --size small --rate 200 --stretch 600`, with everything on four cores beside four spinning threads and some builds.
+The lag was above 1 s for 456 s, and 21 s at worst, so the nodes were compared for minutes. All 88,753 reads were right. That was before three slow answers sufficed.
+
+## A real narrow link
+[`links.py`](experiments/failover/links.py) has three nodes in network namespaces, and a load of 0.5 MB a second. One run each, on a shared host.
+
+| Capture's node | The promise check, before | Now | `links.py` | Of which until the verdict |
+|---|---|---|---|---|
+| Has 2 Mbit/s each way | 25.5 and 34 s | 13.9 s | 11.7 s | 11.0 s |
+| The same, and three slow answers are enough | | 13.8 s | 10.6 s | 10.7 s after the fault |
+| Loses the source alone | 10.5 s | 9.5 s | 7.8 s | 6.5 s |
+
+The other changes were not measured one by one, and the earlier runs had a busier host. A slow node now leaves all its roles in one verdict: before, each role needed its own, and capture's once took 24 s.
+Questions are 200 ms apart, where they were 300. Silence takes 2 s, where it took 3, and reports are polled every 200 ms.
+
+The verdict is nearly all of the time. The guess that it waited for seven slow answers was mostly wrong, as the second row shows. More likely the timers' connections and the reports lose packets on the full link. That was not traced.
+
 ## Not covered
 Links to the bookies are not timed, so a capture that loses only those keeps its role. Nodes are not compared during the initial sync. A link that is too narrow but queues
-for less than 20 ms is not noticed. In the simulation only gates are demoted, and only for silence.
+for less than 50 ms is not noticed, and neither is one that is slow to fewer than half of a role's servers. In the simulation only gates are demoted, and only for silence.
+
+## A slow node's ZooKeeper server
+With 2 Mbit/s on the leading node, the promise check saw the roles move after 11 s, and yet nothing was published until the link was mended. The guess is that the slow node still led ZooKeeper, or served the others' sessions.
+So a node that is demoted for being slow now takes its ZooKeeper server out of the quorum for 3 s, once, if the others are a majority.
+
+In the run above, the others lost their connections 0.5 s after it had stepped aside, and a new gate had opened the site 0.3 s after that. **No run compares with and without it.**
+`GuardedQuorumPeerTest` shows that such a server returns as a member that counts.

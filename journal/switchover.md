@@ -79,25 +79,102 @@ Small tables and no load, from 17 to 19, with everything on four cores of a very
 
 Before the promotion ran in parallel batches and marked its unique indexes, 208 tables at 200 transactions a second stopped writes for 11 to 15 s, and *follow* took 50 s.
 
-**There is no figure at the bank's load.** `scenario switchover --size full --variant drill` was started twice on contended machines, and was cut off unfinished after 170 and 300 s. The following comes from reading its code, and no run has confirmed it.
+`scenario switchover --size full --variant drill`, one run each. The one at the bank's load was on a quiet machine, and was cut off on its way back.
 
-| Part | Takes |
-|---|---|
-| Making 500 tables with 2.4 million rows, and their first sync | Not measured |
-| Two warm-ups | 30 s |
-| Two commands | 90 s without any load, by the figures above |
-| Catching up, in *prepare*, *drain* and *follow* and for `verify`'s snapshot | The load of 25,000 transactions a second goes on during *convert*. With a tenth of capacity to spare, those 10 s take 100 s to make up |
-| `verify --rows`, twice | It reads every row, and the load appends more than 37,000 a second |
+| Seconds | 25,000 transactions a second | 1,000, on a busy machine: over; back |
+|---|---|---|
+| prepare | 6.7 | 3; 4 |
+| **Writes stopped** | **3.9** by the command's clock: drain 0.8, seal 0.3, start stream 2.7 | **2.5; 2.7** by a client's |
+| convert | 14.5 | 10; 8 |
+| follow, with `verify` | 71 | 18; 19 |
 
-So two minutes pass before any set-up or backlog counts, and five to ten are likely. No endless wait was found: each catch-up is to a fixed LSN, the drain has five rounds, `verify` four passes,
-and the scenario gives each command ten minutes. But a replica that is slower than the load makes each catch-up longer than the one before.
-The scenario printed nothing until the first command had ended, which looked like a hang. It now names each stage as it begins.
+A whole run on `afdb81b4`, at 23,000 to 24,400 transactions a second, kept every promise. A client waited **3.35 s** on the way over and **5.02 s** on the way back, and the commands took 80 and 107 s.
 
-What is left to gain:
+## Shortening it
 
-- `verify` compares one table at a time, at 50 ms each here.
-- Publishing and describing use one session. The pooled publications would allow several.
+[`timeline.py`](experiments/switchover/timeline.py) says where the command's statements spend their time. These are two runs of the drill at the bank's load on 500 tables, each on 32 cores that ran nothing else, and with that trace on.
+The second machine's cores waited 254 s for their host in seven minutes, and the first's 12 s in five. The second run was cut off after the way back, before it had printed its clients' figures and its checks.
+
+| Seconds: over; back | Before (`def02a70`) | After (`d8c6aa8f`) |
+|---|---|---|
+| prepare | 6.2; 6.0 | 6.9; 8.4 |
+| drain | 0.9; 0.9 | 0.7; 1.0 |
+| seal, and the promotion's plan beside it | 0.3; 6.7 | 0.3; 0.7 |
+| start stream | 2.2; 0.9 | 1.8; 1.9 |
+| **Those three** | 3.4; 8.5 | **2.8; 3.6** |
+| A client's wait | 3.45; 8.52 | Not printed |
+| open writes | 2.8; 4.2 | 1.0; 2.5 |
+| convert | 12.5; 17.4 | 8.6; 9.2 |
+| follow: the backlog | 13; 16 | 10; 15 |
+| follow: `verify` | 35; 58 | 21; 32 |
+| **All steps** | 72; 110 | **51; 71** |
+
+On 32 cores that were shared, at a load average of 90 to 160, one run each:
+
+| | Without writes | The whole command |
+|---|---|---|
+| 500 tables at 10,000 transactions a second, by a client with two hosts; behind PgBouncer | 2.72 and 2.73 s; 2.78 and 2.78 s | 44 and 53 s |
+| 2,000 tables at 5,000, by the command's clock, before the drops were moved | 5.3 s over, and 5.8 s for the three steps back | 157 s over |
+
+The changes were not timed apart, but each has its own part of the trace:
+
+| Change | Its part | Before | After |
+|---|---|---|---|
+| The seal ends autovacuum workers. Its `CREATE TRIGGER` would wait `deadlock_timeout` for one, which was 5 s. That cause was read from the code, and not seen in `pg_locks` | The seal's statements, at worst | 6.6 s | 0.2 s |
+| Up to 16 sessions publish and describe the tables, each in a pooled publication and all in one snapshot. The catalog is worked out from their descriptions after writes have opened | From the conversion's end to the opening, 500 tables | 0.93 s | 0.58 and 0.74 s |
+| The same | The same, 2,000 tables, on a busy machine | 2.7 s, on four cores | 0.8 and 1.0 s |
+| The promotion has as many sessions as apply had, 24 for 8 | The conversion, 500 tables | 0.86 s | 0.81 and 0.97 s |
+| The old source is converted on 24 connections, its commits do not wait, and `ANALYZE` comes while the nodes start | convert | 12.5 and 17.4 s | 8.6 and 9.2 s |
+| The new primary's old tables are dropped beside `verify` | open writes | 2.8 and 4.2 s | 1.0 and 2.5 s |
+| `verify` has 12 jobs for 4 | Its scans | 27 and 49 s | 11 and 21 s |
+
+### A whole run after those changes
+
+`./tidemark scenario switchover --size full --variant drill --source postgres`: 500 tables, on 32 cores (AMD EPYC) that ran nothing else, without the trace and without PgBouncer. The cores waited 69 s for their host in 205 s.
+
+| Seconds | Over | Back | Goal |
+|---|--:|--:|--:|
+| The load before, in transactions a second | 22,667 | 24,755 | |
+| prepare | 7.3 | 6.7 | |
+| drain; seal; start stream | 0.64; 0.33; 1.74 | 0.86; 0.30; 1.61 | |
+| **A client with two hosts, from its last commit to its next** | **2.69** | **2.81** | 3 |
+| open writes; convert | 0.9; 8.1 | 1.4; 8.0 | |
+| follow, with `verify` | 30.5 | 37.3 | |
+| **The whole command** | **52.1** | **59.0** | 60 |
+
+None of 3,507,127 acknowledged commits was missing, no sequence value came twice, and `verify` found the same rows both times.
+**Both goals are met in this one run, with 0.2 s and 1 s to spare.** They ask for the worst of three, and the traced run above missed both on its way back.
+
+### The limits
+
+**The stop is about 2.7 s on 500 tables, with no slack.** It has 0.7 s for closing, draining and fencing, 0.6 for planning and storing the steps, 0.8 for the conversion and 0.6 for the stream.
+It also waits for more than a dozen synchronous commits, on servers that have just been under load. Two of those took 0.2 and 0.34 s in the run that missed.
+
+**The conversion does not scale beyond about eight sessions.** Its session time was 4.7 s on 8, and 12.6 to 15.1 s on 24. We suspect that each session works through all the others' invalidations; that was not profiled.
+On 2,000 tables it takes 2.3 s, and the serial parts 2.2 s. So 5 s needs fewer DDL commands for a table, or the plan stored before the stop.
+
+**The whole command follows the data.** Each second without a replica, from the opening to the nodes' start, costs about two more to work off. The walsender decodes that backlog, since the physical decoder
+takes over only where it has read the catalogs. `verify` spent its first 10 s waiting for the same backlog, and then reads all that the load has written: a minute more of it on the way back.
+Without `verify` the steps took 30 and 39 s. On 2,000 tables, *convert* takes 23 s and `verify` 72 s, most of both for each table and not for its rows.
+
+Not tried:
+
+- Giving capture the new primary's catalogs as of the slot, so that the physical decoder takes the backlog.
+- Making the old source's empty storage before the stop, in a schema of its own.
 - Each foreign key that the promotion validates fires the new event triggers: 180 took 10 s, after writes had opened.
+
+## The schema after the way back
+
+`pg_dump --schema-only` of a source with 139 tables is the same after over, back and `destroy`, from 15 to 15 and to 18. It had a parent of 130 partitions, domains in arrays, a cast, an operator,
+and an excluded table with its own sequences, types and function. A libpq client with two hosts got through both ways with 4,719 commits, none lost and no value twice.
+
+| What differed | Cause | Now |
+|---|---|---|
+| A domain's `NOT NULL` was a check | `SET NOT NULL` scans, and refuses a domain that is in an array | `complete.sql` changes the proven check's catalog row |
+| An excluded table's sequence or type was there twice | The promotion renames the replica's own, and makes the source's | `reunite.sql` drops a twin that is the same and unused |
+| So was its function | The replica took it for a copy of the source's, and the promotion withdrew it under another name | It is renamed while its database is a replica |
+
+A table whose `REPLICA IDENTITY USING INDEX` names an index that the promotion has to build, such as one with `INCLUDE`, is resynced after each switchover. Its identity changes once the stream has begun.
 
 ## Wrong guesses
 
@@ -107,3 +184,5 @@ What is left to gain:
   beside the conversion did not work either: the promotion ended its session. So the installation stays in the stop.
 - The schema was expected to come back by itself. A stored generated column came back as a plain one with a trigger, and on 18 a partition's NOT NULL under another name. `complete.sql` puts both right.
 - The seal covered only tables. A session that overrode read-only could call `nextval` on the old source, and get a value that the new primary gave too. The scenario now has such a client.
+- Three times the sessions were expected to make the conversion three times as fast. On 500 tables they gained nothing. They stay since [taking back a batch](quick-promotion.md#late-in-the-batch) needs them.
+- The drops of the old storage looked free, since writes are open by then. On 2,000 tables the walsender then read 2 to 3 MB of WAL a second for half a minute. We blamed the drops and moved them, but did not run that size again.

@@ -46,7 +46,16 @@ It ran once with `"auto"`, on a machine with a load of 200 to 350.
 | The fuzzer, live: 25 minutes, 9 rounds, 72 kills | No wrong row. One round met a stop on the replica, for a range type, which is fixed. That was before the catalogs were copied, and before rows were split on the printers' threads; one round since was clean |
 | The fuzzer with `--backlogs`: 20 minutes, 4 rounds, 98 kills | No wrong row, and no giving up for DDL in the three rounds that ended. In the fourth a table became a view of constants, which an older snapshot then read under the table's name. The source does the same, so the fuzzer now allows it; that round was not run to its end again |
 
-So neither run of the fuzzer was clean for 20 minutes.
+So neither run of the fuzzer was clean for 20 minutes, and the default changed all the same. A third found [a wrong answer](bugs/an-old-snapshot-undid-a-concurrent-detach.md) that was not the decoder's. These runs came after its fix,
+with `--seconds 1200 --postgres V15,V16,V17,V18,V19`, on two cores of an overloaded machine:
+
+| | Rounds | Statements | Kills | Reads compared | Findings |
+|---|--:|--:|--:|--:|---|
+| `--seed 9200000`, on `db4c1c6d` | 6 | 8,033 | 64 | 318,751 | None. One round was abandoned, since PostgreSQL could no longer read a table of its own |
+| `--seed 9300000 --backlogs`, on `6228eb84` | 4 | 4,845 | 103 | 429,609 | None |
+
+The decoder left WAL to the walsender seven times, and never for DDL as such: for another access method, for a default that it cannot print, for a lost connection, and for a transaction
+that was open and silent while the catalogs had to be read anew.
 
 ## An unsteady commit
 `pgoutput` prints a label that was renamed under an open transaction as its caches decide. If capture crashes just after such a commit, its [digest](one-way.md) may not come out again, and
@@ -65,6 +74,34 @@ So a catch-up cannot help `core` for long: the walsender that waits at its end h
 DDL. The source took 13.3 cores, and its commits had a p99 of 3 s, which was not traced. We had expected a lag of 0.7 s for two more cores.
 
 A backlog of 2.9 million of the bank's rows drained at 270,000 a second with logical decoding, and at 426,000 without the start. That is about the rate at which the waiting walsender skips.
+
+### Whose limit it is
+[`traced.py`](experiments/capture-rate/traced.py) splits a commit's age at the moment when the walsender sent it. One run of `bank` on a quiet machine, with the source in a network namespace:
+
+| At the bank's load, for 12 s | Median, ms | The worst quarter second's p99, ms | Cores |
+|---|--:|--:|--:|
+| From the commit until the walsender sent it | 10.1 | **135** | The walsender: **0.98** |
+| From there to its frame | 10.9, of which 7 are [the pacing](reading-the-walsender.md) | 23 | Capture's reading thread: 0.21 |
+| The whole lag | 32 | 146 (p99 of the run) | |
+
+So **the walsender is the limit, and the goal of 100 ms stays missed.** It has 2% to spare on this machine, so it takes fifty times as long to make up for a stall as the stall lasted. On a slightly slower one it falls behind, which is the 2 s of the final figures.
+
+[`rate.py ceiling`](experiments/capture-rate/rate.py) gives PostgreSQL's own tools two to three million of the bank's rows, with our options and publications, and discards the output. Two runs on a busy machine, over loopback:
+
+| | Thousand rows/s |
+|---|--:|
+| `pg_recvlogical` to `/dev/null` | 92, 109 |
+| A walsender that only skips those rows | 363, 720 |
+| One call in SQL | 248, 482 |
+| `pg_replication_slot_advance` | 3,159, 3,376 |
+
+`pg_recvlogical` would not have followed the bank's 120,000 there. Capture reads faster because of its pacing.
+
+A backlog of 4.3 million rows drained at 358,000 a second on the quiet machine: a start of 2.9 s, and then 450,000. In the middle seconds the SQL decoders gave 720,000, and capture's reading thread took 0.44 cores.
+The walsender that waits at the backlog's end took 0.89 throughout, and the stream cannot go on before it has skipped all of it. **So the goal of 500,000 stays missed,** by that walsender and the start.
+
+**Not built:** advancing the slot in SQL, and only then starting that walsender. It would still skip from the last list of running transactions, which is up to 15 s of the source's time back, and nobody asks for more lists while capture is down.
+The bench writes its backlog in about that time, so it would gain nothing. After an outage of ten minutes, by arithmetic, 115 s would do for 150. With an old transaction open, or the replica away, the slot could not move, and the walsender would lose its head start.
 
 ## What the source keeps
 64 connections commit as fast as they can (`--phases source`). One short run each, on 32 cores that the replica shares.

@@ -41,7 +41,7 @@ Once a restart beside a dead node works, a replacement is two such restarts with
 - A killed bookie stays registered for 20 s, and new ledgers were placed on it. In the first run all nodes were shown as safe to stop, one was killed, and capture waited for good. A
   node now counts as catching up for as long as a bookie is registered that its file lacks.
 
-ZooKeeper's own reconfiguration would spare the restarts, but every node reads its file only once, for elections and certificates too. That was not built, and nor were commands for it.
+A running cluster now [changes its nodes](changing-nodes.md) with no restart.
 
 A node that stopped gave up its roles and its ZooKeeper server in the same instant. The successors then lost their connection amid the takeover, and began again. Now it resigns first, and
 waits until the status shows the gate moving under the others. A first limit of 2.5 s for that was too short on busy cores.

@@ -62,3 +62,8 @@ counts only if two passes both find it.
 
 The longer pass made an older race common: the task that removes old versions also adjusts the fillfactor of a busy table, and `verify` took that for DDL and compared the table
 again at a later LSN. `VerifyTest` failed on it. `verify` now detects a change to a copy's table by its file and its columns only.
+
+## Many small tables
+One table at a time left three of the four jobs idle, at 50 ms a table. Now `--jobs` tables are compared at once, and a semaphore for each server keeps its number of queries as it was.
+`verify --rows` of `core`'s 508 tables still took about 16 s on a busy machine. The check that a table was not altered read the catalog rows of every user's type, four times for each table, so its time grew with the square of the tables.
+It now follows only that table's types. Neither change was timed by itself.

@@ -89,3 +89,19 @@ None differed, and the decoder never gave up for DDL. On each release it gave up
 ## Not built
 The rows of `CREATE TABLE AS` are in the WAL, and the followed catalogs know their layout. But the table is not published while they are written, so a walsender would give the same
 commit without them, and the two decoders have to make the same frames.
+
+It would also gain less than it seems. The table's description is written after its rows, so no design can queue them for a table of the replica's before the statement ends, and the site has to wait while they are written.
+[`created.py`](experiments/capture-rate/created.py) times that wait beside `CREATE TABLE` and `INSERT` in one transaction, whose rows are queued while the statement runs. That is the most that the WAL could give.
+
+| Rows, with no key | `CREATE TABLE AS`, s | `CREATE TABLE` and `INSERT`, s | Machine |
+|--:|--:|--:|---|
+| 1,000 | 0.40, 0.52 | 0.13, 0.15 | Quiet |
+| 100,000 | 1.55 | 0.92 | Quiet |
+| 2,000,000 | 20.4 | Not measured | Quiet |
+| 500,000 | 5.3, 6.3 | 2.4, 3.4 | Busy |
+
+| Option | Against |
+|---|---|
+| Only the physical decoder gives the rows | After a handover or failover amid that commit, some channels would have their rows and others not. A resync's rows avoid that by a record in ZooKeeper, and by never being sent in chunks, which a large table needs |
+| One more publication, `FOR ALL TABLES` and of inserts alone | Both decoders would give the rows, and no update would be refused. But it takes a superuser, a walsender would send every excluded table's inserts, and capture would have to spool rows until their table is described |
+| The event trigger writes a small table's rows into its message | The same for both decoders, and it saves the resync's 0.3 s. But the trigger would read a user's table with the installer's rights, and every other consumer of logical messages would get the rows |

@@ -28,7 +28,7 @@ A roll was four barriers, each with its own stop, because a drop could join no [
 | The first batches afterwards | 130 to 330 | 120 to 150 | 120 to 140 |
 | **The worst lag** | **983** | **995** | **729** |
 
-Midnight is three transactions, and each stops the channels. About a third of the worst lag is catching up.
+Midnight is three transactions, and each stops the channels. About a third of the worst lag is catching up. [Rows are now written meanwhile](ddl-beside-rows.md).
 
 | Change | Gain |
 |---|---|

@@ -9,6 +9,7 @@ Open. Stall.
 **Cause.** The old version is inserted into the undo table, and an insert always stores its own copy of a TOASTed value.
 
 **What was tried.** Undo no longer tries to compress the value again, which was five sixths of the CPU. [Two designs](../statements.md#cost-that-did-not-follow-the-change) would avoid the copy.
+While values are copied, [PostgreSQL alone takes as long](../undo-growth.md#large-values), and either design costs every reader.
 
 **How to avoid it.** Keep columns that change often in another table than large values.
 

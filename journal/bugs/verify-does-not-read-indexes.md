@@ -19,4 +19,4 @@ rows, so it is compared with the active one by the definitions of each table's v
 
 **Cost.** A script that verifies a table with a GIN, GiST, SP-GiST or BRIN index needs `--rows`.
 
-**Test.** `VerifyTest.soIsOneOfAnotherKindAndWhatCannotBeReadIsNamed`, `anIndexThatThePlannerPassesOverIsNamed` and `aSpareHeadIsComparedByItsDefinitions`
+**Test.** `VerifyTest.soIsOneOfAnotherKindAndWhatCannotBeReadIsNamed`, `anIndexThatThePlannerPassesOverOrThatHasAUsersFunctionIsReadToo` and `aSpareHeadIsComparedByItsDefinitions`

@@ -15,4 +15,4 @@ the JSON as `unread`. The verdict is then "No difference in what was checked". [
 
 **Cost.** A few more scans of each table that has such an index.
 
-**Test.** `VerifyTest.soIsOneOfAnotherKindAndWhatCannotBeReadIsNamed` and `anIndexThatThePlannerPassesOverIsNamed`
+**Test.** `VerifyTest.soIsOneOfAnotherKindAndWhatCannotBeReadIsNamed` and `anIndexThatThePlannerPassesOverOrThatHasAUsersFunctionIsReadToo`

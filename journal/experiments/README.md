@@ -16,13 +16,17 @@ all channels apply as one batch.
 [Large parts](../large-parts.md), and those of `Records.java` and `watch.sh` in [Log records](../log-records.md).
 [`revisions`](revisions/Measure.java) times [schema changes](../schema-changes.md) and [a resync](../resync.md).
 [`scale`](scale/README.md) starts a cluster on many machines, for [the figures on scale](../../docs/scale.md).
-[`audit`](audit/README.md) is the recorder of [the faults on separate machines](../../docs/faults.md).
+[`audit`](audit/README.md) is the recorder of [the faults on separate machines](../fault-costs.md).
 [`fault-test`](fault-test/README.md) is its successor, which checks [the promises](../../docs/promises.md) on a changing schema.
-[`failover`](failover/README.md) times [the failover goals](../../docs/faults.md#the-failover-goals).
+[`failover`](failover/README.md) times [the failover goals](../fault-costs.md#the-failover-goals).
+[`capture-rate`](capture-rate/rate.py) times [a backlog into the queues](../rows-in-runs.md). Its `traced.py` needs a build with `trace.patch`.
 [`hot-path`](hot-path/trace.patch) times [each stage of the way](../hot-path.md).
 [`baseline-load.patch`](baseline-load.patch) gives the baseline's bench [the present load on PostgreSQL](../loading-the-source.md).
 [`keycloak`](keycloak/README.md) installs a real application, with its own migrations, on a replicated source.
 [`walsender`](walsender/README.md) has the ways of [reading a walsender](../reading-the-walsender.md), two at once among them.
 [`attempts`](attempts) has fixes for [open bugs](../bugs/README.md) that were built and not kept.
-[`early-writes`](early-writes/view-cost.sql) times what [hiding tags](../early-writes.md) costs a reader.
+[`early-writes`](early-writes/view-cost.sql) times what [hiding tags](../early-writes.md) costs a reader. Its `takeover.py` traces [a new capture amid a batch](../batch-limits.md#where-the-seconds-go).
 [`comparison`](comparison/run.py) prints a bench as one line for each replicator.
+[`undo-growth`](undo-growth/run.py) shows where [a bank day's disk](../undo-growth.md) goes.
+[`growth`](growth/run.py) prints a run of the scenario `grow` briefly, and keeps its logs.
+[`full-copies`](full-copies/run.py) measures [four full copies against one](../more-readers.md), and tries HAProxy.

@@ -1,6 +1,6 @@
 # The black-box fault test
 
-What produced [the check at the bank's load](../../promise-checks.md#at-the-banks-load) and [docs/faults.md](../../../docs/faults.md). It is not part of the build. It was written
+What produced [the check at the bank's load](../../promise-checks.md#at-the-banks-load) and [docs/faults.md](../../fault-costs.md). It is not part of the build. It was written
 from the documents alone, and shares no code with Tidemark or the lab's checker. It needs Linux, root, `psql`, `openssl`, Python 3, a user `postgres` and,
 for a source on 15, Debian's `postgresql-15`. With `chromium` the page is opened in a browser too. [earlier.md](earlier.md) has the runs on older commits.
 

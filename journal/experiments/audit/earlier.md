@@ -1,6 +1,6 @@
 # Earlier runs on separate machines
 
-The history behind [docs/faults.md](../../../docs/faults.md). Each section is true of the commit that it names. What is open today is in
+The history behind [docs/faults.md](../../fault-costs.md). Each section is true of the commit that it names. What is open today is in
 [the known issues](../../../README.md#known-issues).
 
 What clients sent and got back was recorded while machines failed under the bank's load, and each read was held against the source's

@@ -3,10 +3,11 @@
 
     run.py LABEL [OPTION OF ./tidemark bench]...
 
-TIMELINE=1 adds each second's worst lag. LIMIT is the seconds after which the bench is stopped.
+usual99 is the median of the seconds' p99. TIMELINE=1 adds each second's worst lag. LIMIT is the seconds after which the bench is stopped.
 """
 import json
 import os
+import statistics
 import subprocess
 import sys
 from typing import Any
@@ -22,6 +23,8 @@ def lag(phase: Report) -> str:
     line = (f"{phase['achieved_rows_per_second'] / 1000:.0f}k p50 {phase['p50_ms']:.1f} p99 {phase['p99_ms']:.0f}"
             f" max {phase['max_ms']:.0f} >1s {phase['seconds_above_1s']} commit99 {phase.get('commit_p99_ms', 0):.0f}"
             f" {cores(phase)}")
+    if phase["timeline"]:
+        line += f" usual99 {statistics.median(second['p99_ms'] for second in phase['timeline']):.0f}"
     if "batch" in phase:
         line += f" open99 {phase['batch']['p99_while_open_ms']:.0f}"
     if "following_again_seconds" in phase:

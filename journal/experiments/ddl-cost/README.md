@@ -11,5 +11,6 @@ journal/experiments/ddl-cost/measure.sh alter         # one ALTER TABLE among 2,
 It needs nothing but `./tidemark`, so it also runs from a checkout of `995185f`. The figures are in [schema-tracking.md](../../schema-tracking.md#what-it-costs).
 
 ## What it costs the replica
-`rig.sh` and `changes.py` time a start and small changes on idle tables, and `archives.sh` does so with the JVM's archives. `under-load.sh` and `steps.py` time each step on `core`.
+`rig.sh` and `changes.py` time a start and small changes on idle tables, and `archives.sh` does so with the JVM's archives. `under-load.sh` and `steps.py` time each step on `core`, and [`trace`](trace) each statement and turn.
+`trace/profile.sh` gives [each stage of a flush](../../what-is-left-of-the-lag.md), and with `knobs.patch` (for `d3be922f`) tries settings in turn within one run.
 The figures are in [what-ddl-and-a-start-cost.md](../../what-ddl-and-a-start-cost.md).

@@ -1,6 +1,6 @@
 # Failover times on separate machines
 
-What produced [the failover goals' figures](../../../docs/faults.md#the-failover-goals) and [the journal's](../../failover-times.md). It is not part of the build.
+What produced [the failover goals' figures](../../fault-costs.md#the-failover-goals) and [the journal's](../../failover-times.md). It is not part of the build.
 It needs 18 Linux machines with root, Java, `psql`, Python 3 and a user `postgres`.
 
 | File | What it does |
@@ -9,6 +9,11 @@ It needs 18 Linux machines with root, Java, `psql`, Python 3 and a user `postgre
 | `machine.sh` | One machine's part: it starts its role, follows a timetable of faults, and reports |
 | `Recorder.java` | The bank's load on the source, and the lab's checker, with each second's lag |
 | `stalls.py` | Logs the stalls of the machine itself |
+| `timeline.py` | On one machine: runs a scenario, and merges its lag with the logs of nodes, collectors and servers |
+| `heap.sh` | On one machine: runs the bench, and counts its nodes' live heap |
+| `one-channel-first.patch` | Gives a returning node [one channel first](../../handing-over.md#one-channel-first). It gained nothing |
+| `links.py` | On one machine: three nodes in network namespaces, with a narrow, half-cut or silent link |
+| `rolls.py` | On one machine: the timeline of [each schema change behind two heads](../../rolls-behind-heads.md) |
 | `runs.txt` | The reports of the published runs. After the colon is the worst lag of each second, in ms |
 
 | Variable | |

@@ -4,7 +4,8 @@
     under_load.py planned|lost [OPTION OF ./tidemark bench]...
 
 "lost" kills the source first. The bench is frozen when the source stops, so that it does not remove the servers.
-AFTER is the seconds of load before the promotion.
+AFTER is the seconds of load before the promotion. With --batch they count from when the batch has written all its own rows,
+and it is then kept from committing.
 """
 import os
 import re
@@ -39,6 +40,15 @@ def await_load(bench: subprocess.Popen[bytes]) -> tuple[str, str]:
     sys.exit("the bench has ended")
 
 
+def hold_the_batch(source: str) -> subprocess.Popen[str]:
+    """Takes the key that the batch inserts last, and returns when the batch waits for it."""
+    holder = subprocess.Popen(["psql", "-Xq", source], stdin=subprocess.PIPE, text=True)
+    print("BEGIN; INSERT INTO operations VALUES (-1, 0);", file=holder.stdin, flush=True)
+    while not query(source, "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid' AND query ~ '^INSERT INTO operations'"):
+        time.sleep(0.5)
+    return holder
+
+
 def promote(bench: subprocess.Popen[bytes], options: list[str]) -> None:
     started = stopped = opened = time.monotonic()
     command = subprocess.Popen(["./tidemark", "promote", "--yes", *options], text=True,
@@ -64,12 +74,15 @@ def main(kind: str, options: list[str]) -> None:
                              stdout=subprocess.DEVNULL)
     try:
         data_dir, source = await_load(bench)
+        holders = [hold_the_batch(source) for option in options if option.startswith("--batch")]
         time.sleep(float(os.environ.get("AFTER", "10")))
         if kind == "lost":
             folder = query(source, "SHOW data_directory")
             bench.send_signal(signal.SIGSTOP)
             os.kill(int(Path(folder, "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
         promote(bench, [data_dir, "--source-lost" if kind == "lost" else "--accept=without:publication bank_truth"])
+        for holder in holders:
+            holder.communicate()
     finally:
         bench.terminate()
         bench.send_signal(signal.SIGCONT)
