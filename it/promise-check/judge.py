@@ -12,8 +12,8 @@ import time
 from bisect import bisect_left, bisect_right
 
 import further
-from common import BATCHES, CLOSER, FAULTS, FIXED, KINDS, LOST_DISKS, NEVER_ALTERED, RESTARTS, WRITERS, parse_lsn
-from history import Site, Source, load
+from common import BATCHES, CLOSER, FAULTS, FIXED, KINDS, LOST_DISKS, NEVER_ALTERED, RESTARTS, SLOW, WRITERS, parse_lsn
+from history import Site, Source, load, set_aside_primaries
 from layout import Layout
 
 PROMISES = {
@@ -35,9 +35,12 @@ PROMISES = {
     50: "the status's LSN is true", 51: "the status names a lock's holder", 52: "wait returns only when readers see it", 53: "pause holds one LSN",
     54: "verify is right", 56: "a planned promotion loses nothing", 57: "--source-lost ends at a consistent LSN", 58: "a promotion resumes",
     59: "the promoted database is the source's like", 60: "other sites go on after a promotion",
-    80: "a cut-off shows its commit, and stays", **further.PROMISES,
+    80: "a cut-off shows its commit, and stays", 81: "rows that were written early never show", 82: "a slow or half-cut machine gives way",
+    83: "two of three nodes are enough", 84: "readers need no gate", 85: "a switchover loses and copies nothing", 86: "a switchover resumes",
+    87: "a replan copies no row and refuses no read", 88: "a retired site hands its readers on", 89: "a node is replaced while the cluster serves",
+    **further.PROMISES,
 }
-HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51, 226)
+HARNESS, TIMED = 0, (4, 8, 21, 22, 26, 27, 31, 32, 33, 34, 43, 48, 49, 51, 82, 83, 84, 226)
 WRONG_ANSWERS = (1, 2, 3, 35, 38, 80, 149, 168, 172)
 # What else a wrong digest of these tables breaks.
 ALSO_OF_TABLE = {"bank.accounts": [108], "bank.postings": [108], "kinds.parent": [108], "bank.documents": [121], "bank.events": [122], "kinds.keyless": [122]}
@@ -66,6 +69,8 @@ def report_of(note):
 class Judge:
     def __init__(self, layout, record):
         self.layout, self.record, self.source = layout, record, Source(record)
+        if layout.switches:
+            set_aside_primaries(record)
         self.sites = {name: Site(name, record) for name in layout.readable}
         ended = {line["start"] for line in record["line"]}
         self.lines = [{**line, "end": math.inf} if line.get("forever") else line for line in record["line"]]
@@ -118,7 +123,8 @@ class Judge:
                      self.one_fault_costs_little, self.pause_holds, self.everything_catches_up, self.processes_behave,
                      self.single_requests, self.verify_is_right, self.promotions_lose_nothing, self.other_sources_are_not_followed,
                      self.cluster_serves_while_it_changes, self.selection_changes, self.users_objects_stay, self.plain_roles_will_do,
-                     self.cutoffs_stay):
+                     self.cutoffs_stay, self.slow_machines_give_way, self.two_of_three_are_enough, self.switchovers_lose_nothing,
+                     self.replans_cost_little, self.retired_sites_hand_over, self.nodes_are_replaced):
             rule()
         for further_rule in further.RULES:
             further_rule(self)
@@ -127,6 +133,8 @@ class Judge:
         if not self.record["finished"] and not self.record["abandoned"]:
             self.check(HARNESS, False, "the pass was not finished", {"end": time.time()})
         self.figures["processor pressure"] = f"{sum(sample['percent'] for sample in self.record['pressure']) / max(1, len(self.pressures)):.0f}% on average"
+        if busy := [sample["busy"] for sample in self.record["pressure"][1:] if "busy" in sample]:
+            self.figures["its own cores"] = f"{self.record['pressure'][0]['cores']}, {sum(busy) / len(busy):.0f}% busy"
         return self
 
     # Right answers.
@@ -166,6 +174,8 @@ class Judge:
         states, source, sensitive = {}, self.source, 0
         physical = sorted(status["end"] for status in self.record["status"] if status["decoder"] == "physical")
         lost_disks = self.struck(None, LOST_DISKS, 0, math.inf)
+        ends = [(write["end"], write["lsn"]) for write in self.record["write"] if write["delta"].get("bank.batch", [0, 0])[1] > 0]
+        batches = [(line["start"], next((lsn for end, lsn in ends if end > line["start"]), 0)) for line in self.struck(None, ("batch", "aborted_batch"), 0, math.inf)]
         for read in self.record["read"]:
             lsn, counts, end = read["lsn"], read["counts"] or [], read["end"]
             also = [15] * (read["kind"] == "fan_out") + [17] * (bisect_left(physical, end) > bisect_left(physical, end - 2))
@@ -182,7 +192,7 @@ class Judge:
                 expected = source.digest(table, counts)
                 of_table = [9] * (table == "bank.batch" and bool(expected and expected[0] or digest[0])) + [16] * (table in ("bank.bulk", "bank.holds")) + \
                            [35] * (table not in NEVER_ALTERED and table not in FIXED) + [18] * (table in KINDS) + ALSO_OF_TABLE.get(table, []) + \
-                           [138] * bool(read.get("snapshot"))
+                           [138] * bool(read.get("snapshot")) + [81] * (table == "bank.batch" and any(start < end and lsn < commit for start, commit in batches))
                 if expected and digest == expected[:len(digest)]:
                     self.checks.update(of_table)
                 elif read["kind"] == "outer join":
@@ -293,7 +303,9 @@ class Judge:
         self.checks.update({42: len(self.record["write"]), 43: len(self.record["write"])})
         for error in self.record["source_error"]:
             lost = error["state"][:2] in ("08", "57") or error["state"] == "timeout"
-            if lost and self.struck(["source"], RESTARTS + ("freeze",), error.get("opened", error["start"] - 30) - 15, error["end"]):
+            if lost and self.struck(self.layout.primaries, RESTARTS + ("freeze",), error.get("opened", error["start"] - 30) - 15, error["end"]):
+                continue
+            if (lost or error["state"] == "25006") and any(note["began"] < error["end"] and error["opened"] < note["end"] for note in self.record["switched"]):
                 continue
             planned = [note["end"] for note in self.record["promoting"] if note["how"] == "planned"]
             again = min((note["end"] for note in self.record["writable_again"]), default=math.inf)
@@ -419,7 +431,7 @@ class Judge:
         for line in self.lines:
             others = [other for other in self.unsettled(line["end"]) if other is not line and other["fault"] not in ("dump", "close_books")]
             start, end, said = line["start"], line["end"], f"{line['group']} {line['fault']} at {clock(line['start'])}"
-            if line["fault"] not in FAULTS or line["fault"] == "lock" or not self.synced < start < end < self.promotions_begin or end - start < 8:
+            if line["fault"] not in FAULTS or line["fault"] in ("lock", *SLOW) or not self.synced < start < end < self.promotions_begin or end - start < 8:
                 continue
             silence, still = self.costs(main, start, end)
             far = set(layout.servers.get("recovery", [])) | {"rn"}
@@ -429,10 +441,44 @@ class Judge:
             elif all(set(other["group"]) <= far for other in others + [line]):
                 throttled = any(status["throttled"] for status in self.record["status"] if start < status["end"] < end)
                 self.check(33, silence <= self.limit(7) and (throttled or still <= self.limit(12)), "the first site was held up", line, f"{silence:.1f} s without an answer, {still:.1f} s still; {said}")
+            elif not others and line["group"] == layout.gates and line["fault"] in ("kill", "stop", "freeze"):
+                self.check(84, silence <= self.limit(7), "readers got no answer", line, f"for {silence:.1f} s; {said}")
             elif not others and len(line["group"]) == 1 and line["group"] != ["source"]:
                 self.check(21, silence <= self.limit(7), "readers got no answer", line, f"for {silence:.1f} s; {said}")
                 closed = any(status["closed"] for status in self.record["status"] if status["site"] == main.name and start < status["end"] < end)
                 self.check(21, still <= self.limit(8), "the LSN stood still" + " while a table was closed" * closed, line, f"for {still:.1f} s; {said}")
+
+    def worst_lag(self, site: Site, start: float, end: float) -> float:
+        """Each answer stands until the next."""
+        probes = site.probes[max(0, bisect_left(site.probe_ends, start) - 1):bisect_left(site.probe_ends, end)]
+        return max(self.source.age(probe["lsn"], until) for probe, until in zip(probes, [probe["end"] for probe in probes[1:]] + [end]))
+
+    def slow_machines_give_way(self) -> None:
+        main, costs = self.sites[self.layout.first_site], []
+        for line in self.lines if self.layout.clustered else []:
+            half_cut = line["fault"] == "cut" and len(line["arguments"]) > 1 and len(line["group"]) == 1
+            if (line["fault"] in SLOW or half_cut) and line["end"] < math.inf and self.unsettled(line["end"]) == [line]:
+                (silence, _), lag = self.costs(main, line["start"], line["end"]), self.worst_lag(main, line["start"], line["end"])
+                what = f"{line['fault']} of a {self.layout.roles[line['group'][0]]}"
+                costs.append(f"{what} {lag:.1f}")
+                self.check(82, lag <= self.limit(15), f"lag, after {what}", line, f"{lag:.1f} s")
+                self.check(82, silence <= self.limit(7), f"readers got no answer, after {what}", line, f"for {silence:.1f} s")
+        if costs:
+            self.figures["worst lag beside a slow or half-cut machine"] = ", ".join(costs)
+
+    def two_of_three_are_enough(self) -> None:
+        """A node has restarted, or all machines have, and another node stays dead for long after that."""
+        main, gates = self.sites[self.layout.first_site], set(self.layout.gates)
+        for line in self.struck(gates, ("kill", "stop", "power"), self.synced, self.promotions_begin):
+            back = line["end"]
+            dead = {name for other in self.struck(gates, ("kill", "power"), back, back) if other["end"] > back + 30 for name in other["group"]}
+            if len(dead) == 1 and not any(other["fault"] in LOST_DISKS for other in self.unsettled(back)):
+                what, limit = ("after a power loss", 30) if "source" in line["group"] else ("after a restart", 15)
+                next_write = next(write["lsn"] for write in self.record["write"] if write["end"] > back)
+                caught_up = next((probe["end"] for probe in main.probes if probe["lsn"] > next_write), math.inf)
+                self.figures[f"two of three, {what}"] = f"answered after {main.next_answer(back) - back:.1f} s, following after {caught_up - back:.1f} s"
+                self.check(83, main.next_answer(back) - back <= self.limit(15), f"readers got no answer {what}", line, f"for {main.next_answer(back) - back:.1f} s")
+                self.check(83, caught_up - back <= self.limit(limit), f"did not follow {what}", line, f"for {caught_up - back:.1f} s")
 
     def restarts_answer_soon(self):
         """Times a site from the moment at which its restarted servers take connections, and no other fault keeps anyone from vouching for them."""
@@ -579,6 +625,28 @@ class Judge:
             self.check(59, note["code"] == 0 and note["held"] is True, "lacks a grant" + " after --accept-old-grants" * note["withheld"], note,
                        f"code {note['code']}, {note['held']}")
 
+    def switchovers_lose_nothing(self) -> None:
+        """Reads of whichever server is the replica are judged as any others, and their LSN may not go back."""
+        for note in self.record["switched"]:
+            report, before, after, promises = report_of(note), dict(note["before"]), dict(note["after"]), [85] + [86] * note["killed"]
+            if not self.check(promises, note["code"] == 0 and after, "the switchover failed", note, note["errors"][-500:]):
+                continue
+            pause = min(after.values()) - max(before.values())
+            self.figures[f"switchover at {clock(note['began'])}"] = f"{note['end'] - note['began']:.0f} s, {pause:.1f} s without writes" + ", killed once" * note["killed"]
+            self.check(promises, pause > 0 and not set(before) & set(after), "both servers took writes", note)
+            self.check(promises, {*before, *after} <= set(note["kept"]), "lost commits of a client that says BEGIN READ WRITE", note)
+            self.check(promises, not report["resynced"] and note["files"][0] in (None, note["files"][1]), "copied a table", note, f"{report['resynced']} {note['files']}")
+            self.check(promises, report["verify"] != "different", "the servers differ", note)
+        acknowledged: dict[int, int] = {}
+        for commit in self.record["commit"] if self.layout.switches else []:
+            self.check(85, commit["n"] >= acknowledged.get(commit["writer"], 0), "the primary lacks an acknowledged commit", commit, f"writer {commit['writer']}")
+            acknowledged[commit["writer"]] = commit["n"]
+        for read in self.record["primary_read"]:
+            # On a primary, a TRUNCATE or rewrite hides rows from older snapshots.
+            for table, digest in (pair for pair in read["digests"] if pair[0] in NEVER_ALTERED or not read.get("snapshot")):
+                expected = self.source.digest(table, read["counts"])
+                self.check(85, bool(expected) and digest == expected[:len(digest)], "wrong rows on the primary", read, f"{table} is {digest}, and not {expected}")
+
     # What operators and users do.
 
     def other_sources_are_not_followed(self):
@@ -607,8 +675,40 @@ class Judge:
                 silence, _ = self.costs(self.sites[self.layout.first_site], line["start"], calm["end"])
                 self.check(34, silence <= self.limit(7), f"readers got no answer ({line['fault']})", line, f"for {silence:.1f} s")
                 self.check(34, not calm["late"], f"did not catch up ({line['fault']})", line, calm["late"])
+        for note in self.record["reloaded"]:
+            self.check(34, note["code"] == 0, "the reload failed", note, note["errors"][-400:])
         for note in self.record["rolled"]:
             self.check(34, note["back"], "was not following again after a node's restart", note, f"{note['machine']}: {note['summary']}")
+
+    def replans_cost_little(self) -> None:
+        for note in self.record["replanned"]:
+            self.check(87, note["code"] == 0 and note["in_force"], "the plan did not change", note, note["errors"][-400:])
+            self.check(87, note["files"][0] == note["files"][1], "a table was copied", note, note["files"])
+            for site in self.sites.values() if len(self.unsettled(note["end"])) == 1 else []:
+                _, still = self.costs(site, note["start"], note["end"])
+                refused = [error["message"] for error in self.record["error"]
+                           if (error["site"], error["kind"]) == (site.name, "probe") and note["start"] < error["end"] < note["end"]]
+                self.figures[f"replan at {clock(note['start'])}, {site.name}"] = f"{still:.1f} s still"
+                self.check(87, still <= self.limit(5), "the LSN stood still", note, f"{site.name}, for {still:.1f} s")
+                self.check(87, not refused, "reads were refused", note, refused[:2])
+
+    def retired_sites_hand_over(self) -> None:
+        for note in self.record["retired"]:
+            retired, main = self.sites[note["site"]], self.sites[self.layout.first_site]
+            if self.check(88, note["code"] == 0 and note["node"] == 0, "it failed, or its node did not exit with 0", note, f"{note['node']} {note['errors'][-400:]}"):
+                last = retired.before(note["end"])
+                refusal = next(error for error in self.record["error"] if (error["site"], error["kind"]) == (retired.name, "probe")
+                               and error["end"] > retired.silent_since(note["end"]))
+                self.check(88, not any(note["done"] < read["start"] < note["end"] for read in retired.reads), "it went on answering", note)
+                self.check(88, main.after(refusal["end"])["lsn"] >= last["lsn"], "a reader that it sent away found an older state", note)
+
+    def nodes_are_replaced(self) -> None:
+        for note in self.record["replaced"]:
+            silence, still = self.costs(self.sites[self.layout.first_site], note["start"], note["end"])
+            self.figures[f"replacing a {note['state']} node"] = f"{note['end'] - note['start']:.0f} s, {still:.1f} s still"
+            self.check(89, note["code"] == 0, "the command failed", note, note["errors"][-400:])
+            self.check(89, silence <= self.limit(7), "readers got no answer", note, f"for {silence:.1f} s")
+            self.check(89, still <= self.limit(5), "the LSN stood still", note, f"for {still:.1f} s")
 
     def selection_changes(self):
         for note in self.record["reselected"]:

@@ -79,6 +79,17 @@ class Operations:
                        for idle in range(3, int(seconds) + 1, 3)]:
             thread.join()
 
+    def pins(self, seconds: float) -> None:
+        """Reports at a pin, one after another on each server."""
+        deadline = time.time() + seconds
+
+        def report(site: str, server: str) -> None:
+            while time.time() < deadline:
+                Reader(self.layout, self.sweeps, site, [server]).pinned_report()
+                time.sleep(0.5)
+        for thread in [self.in_background(report, site, server) for site, servers in self.layout.readable.items() for server in servers]:
+            thread.join()
+
     # Users of the source.
 
     def refresh_all(self, seconds):
@@ -96,19 +107,20 @@ class Operations:
                 self.notes.add("source_error", start=start, writer="refresh", state=error.state, message=error.message)
 
     @contextlib.contextmanager
-    def insisting(self):
-        """An ordinary client that reconnects and says BEGIN READ WRITE. Gives the list of the rows that it was told are committed."""
-        committed, stop = [], threading.Event()
+    def insisting(self, server="source", at_once=False):
+        """An ordinary client that reconnects and says BEGIN READ WRITE. Gives the rows that it was told are committed, and when it wrote each."""
+        committed, stop = {}, threading.Event()
 
         def write():
-            with contextlib.closing(Connection(self.layout.uri("source", "teller"), 10)) as client:
+            with contextlib.closing(Connection(self.layout.uri(server, "teller"), 10)) as client:
                 while not stop.wait(0.02):
                     with contextlib.suppress(SqlError):
                         row = client.value("begin read write; insert into odd.insisted default values returning id")
+                        written = time.time()
                         client.query("commit")
-                        committed.append(row)
+                        committed[row] = written
         thread = self.in_background(write)
-        self.wait_until(lambda: committed, 10)
+        self.wait_until(lambda: at_once or committed, 10)
         try:
             yield committed
         finally:
@@ -141,35 +153,6 @@ class Operations:
         done = self.wait_until(arrived, self.layout.patience)
         restored = self.wait_until(lambda: self.ask("source", f"select relreplident = 'd' from pg_class where oid = '{leaving}'::regclass"), 30)
         self.notes.add("reselected", start=start, server=server, done=bool(done), answers=answers, identity_restored=bool(restored))
-
-    def roll(self):
-        """Restarts the nodes one at a time, as docs/cluster.md says."""
-        for name in [name for name in self.layout.having("node") if name not in self.unstarted]:
-            machine = self.machines[name]
-            machine.stop()
-
-            def is_back():
-                status = self.status()
-                return status.get("state") in ("following", "degraded") and any(node["name"] == name and node["up"] for node in status["nodes"]) \
-                    and (name not in self.layout.gates or "this node has caught up" in machine.log_since_start())
-            start, back = time.time(), self.wait_until(is_back, self.layout.patience)
-            self.notes.add("rolled", start=start, machine=name, back=bool(back), summary=self.status().get("summary"))
-
-    def grow(self):
-        """The machines that were left out of the cluster join it, as docs/cluster.md says."""
-        joining, self.absent = self.absent, []
-        self.write_config()
-        assert self.tidemark("certs")["code"] == 0
-        databases = [name for name in joining if self.machines[name].is_database]
-        self.notes.add("line", group=databases, fault="empty", arguments=[], round=self.round, start=time.time())
-        self.let_start(databases)
-        self.roll()
-        self.let_start(self.unstarted)
-
-    def let_start(self, names):
-        for name in list(names):
-            self.unstarted.remove(name)
-            self.machines[name].kept_down -= 1
 
     # Another server answers at the source's address, and then the right one is back.
 

@@ -21,6 +21,12 @@ TESTED = {
     73: "commands ask first, and remove only their own", 74: "a promoted sequence gives no value twice",
     75: "a promotion widens no right", 76: "the source can shut down", 77: "row security and column grants are not bypassed",
     78: "what is inexact is refused", 79: "an upgrade copies no table again",
+    90: "carried definitions mean the same", 91: "an export has one LSN", 92: "partitions change beside their readers",
+    93: "declared indexes come back", 94: "a node that cannot work is not added", 95: "a switchover and back keeps the schema",
+    96: "cut-offs never hold up replication", 97: "a cut-off gives no right back", 98: "a reload is checked, and no old file undoes it",
+    99: "roles stay among equal machines", 100: "a node is safe to stop when the status says so", 101: "ZooKeeper never has two majorities",
+    102: "a reader can carry its LSN to another site", 103: "an upgrade refuses first, and resumes", 104: "a promoted first site hinders no resync",
+    105: "compaction changes no answer", 106: "no prepared statement outlives its type",
 }
 
 
@@ -30,6 +36,7 @@ def judged(folder):
     name = f"`{Path(layout.timetable).name}`" if layout.timetable else f"seed {layout.seed}"
     name += ", plain roles" * (layout.roles_of_tidemark == "plain")
     return {"name": f"{layout.kind} | {name}", "folder": layout.out.name, "pressure": judge.figures["processor pressure"].split()[0],
+            "cores": judge.figures.get("its own cores", ""),
             "kinds": [(promise, what) for promise, kinds in judge.broken.items() for what in kinds], **judge.summary()}
 
 
@@ -40,9 +47,9 @@ def numbers(promises):
 def main(folders):
     with multiprocessing.Pool(4) as pool:
         passes = pool.map(judged, folders, 1)
-    print("| Layout | Timetable | Pressure | Reads | Faults | Wrong | Broken |\n|---|---|---|---|---|---|---|")
+    print("| Layout | Timetable | Cores | Pressure | Reads | Faults | Wrong | Broken |\n|---|---|---|---|---|---|---|---|")
     for one in passes:
-        print(f"| {one['name']} | {one['pressure']} | {one['reads']:,} | {one['faults']} | {one['wrong']} | {numbers(one['broken'])} |")
+        print(f"| {one['name']} | {one['cores']} | {one['pressure']} | {one['reads']:,} | {one['faults']} | {one['wrong']} | {numbers(one['broken'])} |")
     print(f"| **{len(passes)} passes** | | |", " | ".join(f"**{sum(one[key] for one in passes):,}**" for key in ("reads", "faults", "wrong")), "| |\n")
     broken, exercised = (set().union(*(one[key] for one in passes)) for key in ("broken", "exercised"))
     for title, promises in ("Held", exercised - broken), ("Broken", broken), ("Not exercised", set(LISTED) - exercised):
