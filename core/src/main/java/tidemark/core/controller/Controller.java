@@ -112,6 +112,11 @@ public final class Controller {
     return cluster.watermarks().gate();
   }
 
+  /** What the site is known to have published. */
+  public Lsn consistentLsn(String site) {
+    return cluster.site(site).consistent().lsn();
+  }
+
   public boolean areQueuesFull() {
     return cluster.watermarks().areQueuesFull();
   }

@@ -49,6 +49,12 @@ class AlertsTest {
           awaitWait(page, Status.Cause.APPLY, "pid " + lock.pid());
           stalled = awaitMetrics(page, "tidemark_waiting_for_channel{");
         }
+        String published = "(?m)^tidemark_commit_age_seconds_count.*stage=\"published\"} [1-9]";
+        eventually(
+            () -> {
+              source.execute("UPDATE holds SET v = v + 1");
+              assertThat(get(page, "metrics").body()).containsPattern(published);
+            });
         finish(replication.cluster().command("pause"), 0);
         String paused = awaitMetrics(page, "tidemark_paused 1");
         eventually(() -> assertThat(replication.replica().value(STATE)).isEqualTo("paused"));

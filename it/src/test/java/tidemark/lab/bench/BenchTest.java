@@ -47,12 +47,17 @@ class BenchTest {
 
   @Test
   void drainsWhatWasReceivedAndFindsTheLimitsOfTheSource() throws IOException {
-    String options = " --source postgres --phases drain,decode,queued,source --peers physical";
+    String options =
+        " --source postgres --phases drain,decode,queued,source --peers physical --peers-first --where";
     try (LabRun bench = LabRun.of(TINY + options)) {
       JsonNode results = bench.json().get("results");
 
       assertThat(results.at("/tidemark/decode/sql_rows_per_second").asDouble()).isPositive();
+      assertThat(results.at("/tidemark/where/drain/finishes").fieldNames())
+          .toIterable()
+          .containsExactly("captured", "queued", "applied");
       for (JsonNode result : results) {
+        assertThat(result.at("/where/queued/writers/processes").asInt()).isPositive();
         assertThat(result.at("/queued/transactions").asInt()).isEqualTo(1000);
         assertThat(result.at("/source/share").asDouble()).isPositive();
         assertThat(result.get("violations").asInt(-1)).isZero();

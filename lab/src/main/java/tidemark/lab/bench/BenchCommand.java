@@ -48,6 +48,7 @@ public final class BenchCommand implements Callable<Integer> {
     BenchReport report =
         new BenchReport(BenchReport.FORMAT, setup(), machine(), tidemark.violations(), results);
     System.out.print(BenchTable.of(report));
+    System.out.print(WhereTable.of(results));
     if (options.json) {
       System.out.println(Json.write(report));
     }
@@ -55,8 +56,15 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Map<String, Result> follow() {
+    Map<String, Result> early = options.peersFirst ? peers() : Map.of();
     Map<String, Result> results = new LinkedHashMap<>();
     results.put("tidemark", options.source == Source.POSTGRES ? fromBank() : fromGenerator());
+    results.putAll(options.peersFirst ? early : peers());
+    return results;
+  }
+
+  private Map<String, Result> peers() {
+    Map<String, Result> results = new LinkedHashMap<>();
     for (Peer peer : options.peersToRun()) {
       boolean isStandby = peer == Peer.PHYSICAL || peer == Peer.NOFEEDBACK;
       results.put(name(peer), isStandby ? physicalStandby(peer) : subscriptions(peer));

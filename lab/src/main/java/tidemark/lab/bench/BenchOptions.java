@@ -215,6 +215,19 @@ final class BenchOptions {
   @Option(names = "--postgres", paramLabel = "MAJOR", description = "15 to 19; 18 by default.")
   int postgres = 18;
 
+  @Option(
+      names = "--source-cores",
+      paramLabel = "N",
+      description =
+          "With postgres: cores that the source has to itself under load (default: none).")
+  int sourceCores;
+
+  @Option(names = "--peers-first", description = "Runs the peers before Tidemark.")
+  boolean peersFirst;
+
+  @Option(names = "--where", description = "Also shows where the time of each phase went.")
+  boolean where;
+
   @Option(names = "--json", description = "End with one line of JSON.")
   boolean json;
 
@@ -283,6 +296,15 @@ final class BenchOptions {
     require(
         killCapture.stream().allMatch(at -> at >= 0 && at < seconds),
         "--kill-capture must be within --seconds");
+    require(
+        sourceCores == 0
+            || (source == Source.POSTGRES
+                && sourceCores > 0
+                && sourceCores < Runtime.getRuntime().availableProcessors()),
+        "--source-cores needs --source postgres, and must leave a core for the rest");
+    require(
+        !(where || peersFirst) || !phases.contains(Phase.COPY),
+        "--where and --peers-first are not for the copy phase");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
@@ -397,7 +419,9 @@ final class BenchOptions {
         background.reports(source == Source.POSTGRES),
         batch > 0 && source == Source.POSTGRES,
         killCapture.map(Duration::ofSeconds),
-        Duration.ofSeconds(catchUp));
+        Duration.ofSeconds(catchUp),
+        where,
+        sourceCores);
   }
 
   Postgres.Version version() {

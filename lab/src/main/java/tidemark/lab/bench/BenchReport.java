@@ -54,7 +54,8 @@ record BenchReport(
       long readsRefused,
       long violations,
       List<Violation> violationDetails,
-      Torn torn) {
+      Torn torn,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, WhereReport> where) {
 
     Result with(Torn counted) {
       return new Result(
@@ -68,7 +69,8 @@ record BenchReport(
           readsRefused,
           violations,
           violationDetails,
-          counted);
+          counted,
+          where);
     }
   }
 

@@ -14,6 +14,9 @@ import java.util.Set;
  * @param batch whether the lag phase has the nightly batch
  * @param killCapture how far into the lag phase
  * @param catchUp how long the replica may take to catch up, each time that it is waited for
+ * @param where whether to find where the time of each phase goes
+ * @param sourceCores the cores that a PostgreSQL source has to itself under load; 0 if it shares
+ *     all
  */
 record Phases(
     Set<Phase> wanted,
@@ -25,7 +28,9 @@ record Phases(
     HeavyReports.Plan reports,
     boolean batch,
     Optional<Duration> killCapture,
-    Duration catchUp) {
+    Duration catchUp,
+    boolean where,
+    int sourceCores) {
   enum Phase {
     LAG,
     DRAIN,

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.ResourceUsage;
+import tidemark.node.status.StatusReport;
 
 /** Something that is running and keeps a replica of the source. */
 interface Replicator extends AutoCloseable {
@@ -43,6 +44,16 @@ interface Replicator extends AutoCloseable {
   /** The last lines of the replicator's logs, to explain a failure. */
   default String logTails() {
     return "";
+  }
+
+  /** Tidemark's own account of how it is doing, if its gate answers. */
+  default Optional<StatusReport> report() {
+    return Optional.empty();
+  }
+
+  /** The ids of its own processes, by name. */
+  default Map<String, Long> processes() {
+    return Map.of();
   }
 
   /** The cost of its own processes, outside the two databases. */

@@ -3,6 +3,7 @@ package tidemark.lab.bench;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.LocalCluster;
@@ -13,6 +14,7 @@ import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.status.PauseClient;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
+import tidemark.node.status.StatusReport;
 
 /** Tidemark as one of the bench's replicators. */
 final class TidemarkCluster implements Replicator {
@@ -60,12 +62,23 @@ final class TidemarkCluster implements Replicator {
   }
 
   private Optional<Status> status() {
+    return report().map(StatusReport::status);
+  }
+
+  @Override
+  public Map<String, Long> processes() {
+    return cluster.nodes().stream()
+        .collect(Collectors.toMap(ChildProcess::name, ChildProcess::pid));
+  }
+
+  @Override
+  public Optional<StatusReport> report() {
     try {
-      Optional<Status> status = StatusClient.ask(config());
-      if (status.isEmpty()) {
+      Optional<StatusReport> report = StatusClient.askGates(config());
+      if (report.isEmpty()) {
         findAgain();
       }
-      return status;
+      return report;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return Optional.empty();

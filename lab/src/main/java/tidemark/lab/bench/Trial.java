@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -27,6 +28,7 @@ import tidemark.lab.checker.LagReport;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.checker.LoadedSource.Counts;
 import tidemark.lab.driver.DrivenSource;
+import tidemark.lab.rig.CoreShares;
 import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
@@ -59,6 +61,9 @@ final class Trial {
   private Optional<String> failure = Optional.empty();
 
   private Optional<DecodingCeiling> decoding = Optional.empty();
+
+  /** By the phase's name. Empty without {@code --where}. */
+  private final Map<String, WhereReport> where = new LinkedHashMap<>();
 
   Trial(String name, BenchServers servers, Replicator replicator, Checker checker) {
     this.name = name;
@@ -103,9 +108,9 @@ final class Trial {
           replicator
               .applying()
               .filter(unused -> phases.wanted().contains(Phase.QUEUED))
-              .map(applying -> queued(applying, phases.backlog()))
+              .map(applying -> queued(applying, phases))
               .orElse(null);
-      most = phases.wanted().contains(Phase.SOURCE) ? throughput(phases.backlog()) : null;
+      most = phases.wanted().contains(Phase.SOURCE) ? throughput(phases) : null;
       tell("comparing every row");
       replicator.settle();
       checks = checker.finish(end, STALL);
@@ -124,12 +129,38 @@ final class Trial {
         checks.readsRefused() - refusedAtStart,
         checks.violations(),
         checks.details(),
-        null);
+        null,
+        where);
   }
 
   private Lag lag(Phases phases) {
-    warmUp(phases);
-    try (LagProbe probe = checker.probeLag(source);
+    try (CoreShares unused = giveSourceItsCores(phases)) {
+      warmUp(phases);
+      return measureLag(phases);
+    }
+  }
+
+  /** Null if it is to share all cores. */
+  private CoreShares giveSourceItsCores(Phases phases) {
+    return phases.sourceCores() == 0
+        ? null
+        : new CoreShares(List.of(servers.bankServer()), phases.sourceCores());
+  }
+
+  /** Null without {@code --where}. */
+  private WhereMeter startWhere(Phases phases, Optional<Lsn> backlogEnd) {
+    return phases.where() ? new WhereMeter(replicator, servers.replica(), backlogEnd) : null;
+  }
+
+  private void finishWhere(Phase phase, WhereMeter meter) {
+    if (meter != null) {
+      where.put(phase.name().toLowerCase(Locale.ROOT), meter.finish());
+    }
+  }
+
+  private Lag measureLag(Phases phases) {
+    try (WhereMeter whereMeter = startWhere(phases, Optional.empty());
+        LagProbe probe = checker.probeLag(source);
         LagPhaseEvents events = new LagPhaseEvents(phases, servers.bank(), replicator, checker);
         HeavyReports reports = startReports(phases.reports());
         BackgroundActivity background =
@@ -148,6 +179,7 @@ final class Trial {
       Counts after = source.counts();
       double seconds = meter.seconds();
       Map<String, Cost> costs = meter.costs();
+      finishWhere(Phase.LAG, whereMeter);
       BackgroundActivity.Report observed = background == null ? null : background.finish();
       HeavyReports.Report reported = reports == null ? null : reports.finish();
       Double followingAgain =
@@ -245,10 +277,10 @@ final class Trial {
     if (phases.wanted().contains(Phase.DECODE) && replicator instanceof TidemarkCluster) {
       decoding = Optional.of(new DecodingCeiling(servers.bank()));
     }
-    return drain(phases.backlog(), () -> {}, replicator::startCapture);
+    return drain(Phase.DRAIN, phases, () -> {}, replicator::startCapture);
   }
 
-  private Drain queued(Replicator.Applying applying, long transactions) {
+  private Drain queued(Replicator.Applying applying, Phases phases) {
     applying.stop();
     Runnable receive =
         () -> {
@@ -257,7 +289,13 @@ final class Trial {
                 name + " does not receive the backlog", replicator.logTails(), "");
           }
         };
-    return drain(transactions, receive, applying::start);
+    return drain(Phase.QUEUED, phases, receive, applying::start);
+  }
+
+  private Throughput throughput(Phases phases) {
+    try (CoreShares unused = giveSourceItsCores(phases)) {
+      return throughput(phases.backlog());
+    }
   }
 
   /** Measures with the replicator, without, without and with, so that a drift favours neither. */
@@ -285,7 +323,8 @@ final class Trial {
     return perSecond;
   }
 
-  private Drain drain(long transactions, Runnable whenBuilt, Runnable start) {
+  private Drain drain(Phase phase, Phases phases, Runnable whenBuilt, Runnable start) {
+    long transactions = phases.backlog();
     tell("building a backlog of %,d transactions".formatted(transactions));
     Counts before = source.counts();
     Lsn first = source.buildBacklog(1);
@@ -294,22 +333,26 @@ final class Trial {
     whenBuilt.run();
     servers.checkpoint();
     tell("draining the backlog");
-    PhaseMeter meter = new PhaseMeter(this::usageByRole);
-    start.run();
-    await(first);
-    double startSeconds = meter.seconds();
-    await(end);
-    double seconds = meter.seconds();
-    long committed = after.committed() - before.committed();
-    long rows = after.rows() - before.rows();
-    return new Drain(
-        committed,
-        rows,
-        rounded(seconds),
-        rounded(startSeconds),
-        perSecond(committed, seconds),
-        perSecond(rows, seconds),
-        meter.costs());
+    try (WhereMeter whereMeter = startWhere(phases, Optional.of(end))) {
+      PhaseMeter meter = new PhaseMeter(this::usageByRole);
+      start.run();
+      await(first);
+      double startSeconds = meter.seconds();
+      await(end);
+      double seconds = meter.seconds();
+      Map<String, Cost> costs = meter.costs();
+      finishWhere(phase, whereMeter);
+      long committed = after.committed() - before.committed();
+      long rows = after.rows() - before.rows();
+      return new Drain(
+          committed,
+          rows,
+          rounded(seconds),
+          rounded(startSeconds),
+          perSecond(committed, seconds),
+          perSecond(rows, seconds),
+          costs);
+    }
   }
 
   private void awaitStart() {

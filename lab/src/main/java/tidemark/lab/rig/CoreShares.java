@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Lets some servers stand for machines of their own, until it is closed. They share out half of the
- * cores, and all else that this program has started gets the other half. It needs {@code taskset}.
+ * Lets some servers stand for machines of their own, until it is closed. They get some cores each,
+ * and all else that this program has started gets the rest. It needs {@code taskset}.
  */
 public final class CoreShares implements AutoCloseable {
   private static final String ALLOWED = "Cpus_allowed_list:";
@@ -20,9 +20,14 @@ public final class CoreShares implements AutoCloseable {
   private final List<Integer> cores = allowedCores();
   private final int each;
 
-  /** With too few cores, each server gets one, and the rest keeps all. */
+  /** The servers share out half of the cores, but each gets at least one. */
   public CoreShares(List<Postgres> servers) {
-    each = Math.max(1, cores.size() / 2 / servers.size());
+    this(servers, Math.max(1, allowedCores().size() / 2 / servers.size()));
+  }
+
+  /** If that leaves no core, the rest keeps all. */
+  public CoreShares(List<Postgres> servers, int each) {
+    this.each = each;
     int taken = each * servers.size();
     if (taken < cores.size()) {
       confine(ProcessHandle.current(), cores.subList(taken, cores.size()));

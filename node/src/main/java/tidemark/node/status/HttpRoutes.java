@@ -71,9 +71,7 @@ final class HttpRoutes {
       case "/report" -> Answer.json(200, report());
       case "/metrics" ->
           new Answer(
-              200,
-              Metrics.CONTENT_TYPE,
-              Metrics.of(report().status(), config.get().sites().get(0).name()));
+              200, Metrics.CONTENT_TYPE, Metrics.of(report(), config.get().sites().get(0).name()));
       case "/status" -> {
         Status status = report().status();
         yield Answer.json(code(status), status);

@@ -16,6 +16,8 @@ public enum MetricDefinition {
   TABLE_CLOSED("1 for each closed table, up to 100 of a site, with the reason and the fix"),
   WHOLE_LSN_BYTES("The last LSN at which no table of the site was closed"),
   LAG_SECONDS("How far the site is behind the source. While no gate answers, an upper bound"),
+  COMMIT_AGE_SECONDS(
+      "How old commits were when the gate heard that they were captured, queued or published"),
   LAG_BYTES("The source's WAL beyond the site's consistent LSN"),
   SOURCE_LSN_BYTES("The source's current WAL position"),
   READ_LSN_BYTES("How far capture has read the source's WAL"),

@@ -5,7 +5,9 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -14,13 +16,16 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.core.gate.AgeHistogram;
+import tidemark.core.gate.CommitAges;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.TextColumns;
 
 /**
- * A status in Prometheus's format. Nothing is counted on a transaction's path: rates come from how
- * the LSNs move. Unknown values are left out, never given as zero.
+ * A status in Prometheus's format. No transactions are counted: rates come from how the LSNs move.
+ * Unknown values are left out, never given as zero.
  */
 final class Metrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
@@ -39,7 +44,8 @@ final class Metrics {
   private Metrics() {}
 
   /** {@code firstSite} labels what there is to say while the gate lists no sites. */
-  static byte[] of(Status status, String firstSite) throws IOException {
+  static byte[] of(StatusReport report, String firstSite) throws IOException {
+    Status status = report.status();
     Metrics metrics = new Metrics();
     metrics.whole(status);
     if (status.sites().isEmpty()) {
@@ -57,10 +63,32 @@ final class Metrics {
 
     MetricSnapshots.Builder all = MetricSnapshots.builder();
     metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
+    all.metricSnapshot(commitAges(report.ages()));
     PROCESS.scrape().forEach(all::metricSnapshot);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(out, all.build());
     return out.toByteArray();
+  }
+
+  private static HistogramSnapshot commitAges(List<CommitAges.Stage> stages) {
+    MetricDefinition metric = MetricDefinition.COMMIT_AGE_SECONDS;
+    HistogramSnapshot.Builder histogram =
+        HistogramSnapshot.builder().name(metric.toString()).help(metric.help());
+    List<Double> bounds =
+        Stream.concat(
+                AgeHistogram.BOUNDS_MILLIS.stream().map(Metrics::seconds),
+                Stream.of(Double.POSITIVE_INFINITY))
+            .toList();
+    for (CommitAges.Stage stage : stages) {
+      Labels labels = Labels.of("stage", stage.name());
+      histogram.dataPoint(
+          HistogramSnapshot.HistogramDataPointSnapshot.builder()
+              .labels(stage.site().isEmpty() ? labels : labels.add("site", stage.site()))
+              .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, stage.ages().counts()))
+              .sum((double) stage.ages().sumMicros() / 1e6)
+              .build());
+    }
+    return histogram.build();
   }
 
   private void whole(Status status) {

@@ -32,7 +32,8 @@ public final class StatusClient {
     return answer.isPresent() ? answer.get() : StatusReport.of(OfflineStatus.of(config));
   }
 
-  private static Optional<StatusReport> askGates(Config config) throws InterruptedException {
+  /** Empty if no gate answers. */
+  public static Optional<StatusReport> askGates(Config config) throws InterruptedException {
     return GateClient.askLeader(config, gate -> ask(config, gate));
   }
 }

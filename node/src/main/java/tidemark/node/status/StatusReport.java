@@ -1,9 +1,13 @@
 package tidemark.node.status;
 
 import java.util.List;
+import tidemark.core.gate.CommitAges;
 
-/** What the gate answers: the status now, and its last minutes for the page's charts. */
-public record StatusReport(Status status, List<Sample> history) {
+/**
+ * What the gate answers: the status now, its last minutes for the page's charts, and how old
+ * commits have been at each stage.
+ */
+public record StatusReport(Status status, List<Sample> history, List<CommitAges.Stage> ages) {
   /**
    * One second of history. Rates are in bytes of the source's WAL per second.
    *
@@ -14,6 +18,6 @@ public record StatusReport(Status status, List<Sample> history) {
   public record Sample(long at, long lagMs, long written, long replicated, long queuedBytes) {}
 
   public static StatusReport of(Status status) {
-    return new StatusReport(status, List.of());
+    return new StatusReport(status, List.of(), List.of());
   }
 }

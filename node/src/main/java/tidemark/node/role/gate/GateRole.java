@@ -237,7 +237,7 @@ public final class GateRole {
                 new RebuildProgress(),
                 new UpstreamPoller(config, self),
                 Optional::empty)
-            .report());
+            .report(List.of()));
     List<Copy> copies = config.copies();
     int trials = Math.min(MAX_TRIALS, copies.size() * (1 + copies.size() / 4));
     for (int i = 0; i < trials && leading.isEmpty(); i++) {
@@ -278,7 +278,7 @@ public final class GateRole {
     Optional<Leading> confirmed = confirmedLead();
     if (confirmed.isPresent()) {
       StatusReport report =
-          open.map(ready -> ready.diagnosis().report())
+          open.map(ready -> ready.diagnosis().report(ready.term().controller().commitAges()))
               .orElseGet(() -> StatusReport.of(confirmed.get().poller().preparing()));
       link.send(new Message.StatusAnswer(Json.write(report)));
     }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.controller.ClusterSnapshot;
+import tidemark.core.gate.CommitAges;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -136,8 +137,8 @@ public final class StatusBuilder {
     return (frontier.covers(site.gate()) ? upstream.gate() : frontier).lsn();
   }
 
-  public synchronized StatusReport report() {
-    return new StatusReport(status(0, true), history.samples());
+  public synchronized StatusReport report(List<CommitAges.Stage> ages) {
+    return new StatusReport(status(0, true), history.samples(), ages);
   }
 
   /** As seen from the site with this number. */

@@ -1,5 +1,7 @@
 package tidemark.node.role.gate.term;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,7 @@ import tidemark.core.controller.HeadAction;
 import tidemark.core.controller.MaintainSpareHead;
 import tidemark.core.controller.ProbeCopy;
 import tidemark.core.controller.RebuildAction;
+import tidemark.core.gate.CommitAges;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 import tidemark.node.io.cluster.Leadership;
@@ -41,6 +44,7 @@ public final class ControllerDriver {
   private final Scope term;
   private final ClusterSpec spec;
   private final Controller controller;
+  private final CommitAges ages;
 
   /** The controller gives each thread one action at a time, so these stay short. */
   private final Map<Address, BlockingQueue<Action>> mailboxes = new ConcurrentHashMap<>();
@@ -53,6 +57,7 @@ public final class ControllerDriver {
     this.term = term;
     this.spec = spec;
     controller = new Controller(spec, leadership.predecessorsAssuredNanos(), System.nanoTime());
+    ages = new CommitAges(spec.sites().stream().map(ClusterSpec.Site::name).toList());
   }
 
   public ClusterSpec spec() {
@@ -68,12 +73,26 @@ public final class ControllerDriver {
       }
       try {
         actions = controller.handle(event, System.nanoTime());
+        timeCommits(event);
       } catch (RuntimeException e) {
         term.fail(e);
         return;
       }
     }
     actions.forEach(this::deliver);
+  }
+
+  private void timeCommits(Event event) {
+    long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    if (event instanceof Event.WatermarksReported report) {
+      ages.captured(report.read(), nowMicros);
+    }
+    ages.advanced(controller.gate().lsn(), controller::consistentLsn, nowMicros);
+  }
+
+  /** How old commits have been at each stage, since this term began. */
+  public List<CommitAges.Stage> commitAges() {
+    return ask(unused -> ages.stages());
   }
 
   /** The question must not block, and its answer must not change afterwards. */
