@@ -145,6 +145,7 @@ Start here.
 ## Performance
 | Entry | Subject |
 |---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit and a standby, after each big change, and what each table chose |
 | [baseline](baseline.md) | The first complete version's figures, against which later ones are compared |
 | [first-release](first-release.md) | What the fixes before the first release changed and cost |
 | [core-workload](core-workload.md) | A ledger of 500 tables, its checker, and where speed work starts |

@@ -1,0 +1,129 @@
+# Where the time goes
+
+One table after each big change, the latest last. Each has the main job beside its limit and beside a physical standby, and says what it chose as the next step.
+[`bench --where`](../docs/bench.md#where-the-time-goes) prints the figures for one machine. The first table was taken by scripts that sampled the same things.
+
+## 1. `04c07c65`: views over row versions
+
+### On one machine
+32 cores (AMD EPYC, virtual) that ran nothing else, PostgreSQL 18, Java 25, fsync on, the source in a network namespace, fresh seeds. The load is the bank's: 25,000 transactions a second.
+Each cell lists three runs. **‡ marks a run in which the host withheld over two cores,** so that the source itself fell behind. No read was wrong in any run.
+
+```sh
+B='./tidemark bench --source postgres --source-network namespace --catch-up 90 --peers physical'
+$B --workload core --warm-up 8 --seconds 30 --backlog 1500000
+$B --warm-up 10 --seconds 12 --backlog 1500000
+$B --workload core --warm-up 8 --seconds 35 --phases lag --kill-capture 2
+$B --workload core --warm-up 8 --seconds 36 --phases lag --batch 5000000
+```
+
+| | Tidemark | Standby | Limit (estimate) |
+|---|--:|--:|--:|
+| `core`: lag p50, ms | 33, 67‡, 50 | 3.1, 3.5, 3.2 | 8 |
+| p99, ms | 1,025, 4,481‡, 1,143 | 23, 39, 22 | 35 |
+| The replica's cores, with 1.5 for the checker | 8.3, 7.8, 8.4 | 1.4 | 3.5 |
+| Drain of 7.2 million rows, s | 20.9, 23.7, 20.6 | 25.5, 27.5, 25.8 | 6 |
+| Of that, starting | 5.0, 5.7, 5.4 | 0 | 0 |
+| `bank`: lag p50; p99, ms | 22, 21, 20; 47, 38, 42 | 3.0, 3.2, 2.7; 8, 11, 7 | 7; 18 |
+| Drain, s | 14.2, 12.7, 11.9 | 19.7, 16.8, 15.5 | 5 |
+| `core`, capture killed and started again: worst lag, s | 7.3, 6.7, 8.7 | | 1 |
+| `core` beside a batch of five million rows: worst lag, s | 24.3, 14.5, 2.1 | 6.1, 4.7, 3.8 | |
+
+**How the limits were counted.** That of the lag is the standby's, plus one more `fdatasync` for the queues, and one turn of a prototype that writes real tables from many processes.
+That of the cores and of the drain is the same prototype's, which has no capture and no Java: 14 to 20 µs a row, and 1.2 million rows a second with 24 workers. For `bank` it is an earlier trial on plain tables.
+
+Only the batch's third run was quiet. In the other two nearly all of the lag arose on the source, whose own commits had a p99 of 23.7 and 12.9 s. That never happened beside the standby.
+Tidemark and its replica take 13 of the same cores, against 2, and always ran first, when more of the machine's memory was untouched. So it may be the rig, or harm to the source.
+
+| `core`, the two undisturbed runs | Computing, cores | Kernel | Idle | Disk | Apply's connections on a processor | Waiting for `WALInsert` | Busiest; median connection |
+|---|--:|--:|--:|---|--:|--:|---|
+| At the load | 15.4, 16.0 | 3.1, 2.9 | 12.7, 12.2 | 215 MB/s, busy 50% | 4.6, 4.9 | 0.3 | 45%; 15% |
+| In the drain | 15.6 | 2.4 | 13.5 | 340 MB/s, busy 27% | 9.5, 9.8 | 2.9 | 60%; 52% |
+
+At the load the source takes 11 of those cores. **DDL decides the p99:** in calm seconds the worst lag is 60 to 200 ms, and it passes 1 s twice in 30 s, at the migration and at the roll of partitions.
+In the drain 13 cores idle, and even the busiest connection waits for its node for 40% of the time: for the start, for barriers, and for capture, which takes 3.6 cores.
+
+### On separate machines
+Virtual machines that differ up to 1.8 times in speed, with TLS and fsync. A round trip takes 1 to 6 ms, a connection carries 60 to 240 MB/s, and an fsync takes 0.15 ms.
+Their host often withheld processor time (*stolen*), at times 5 of 8 cores. **Cells give run 1; run 2.** None of 147,746 checked reads was wrong, and all rows were equal at every end.
+
+**From PostgreSQL,** on seven machines of 8 cores: clients, source, three nodes, replica and standby. `bank` ran at the bank's load. **`core` ran at 12,000 transactions a second, not at full size,** since this source committed only 14,000 to 18,000 flat out.
+
+| | `bank` | Standby | `core` | Standby | Limit (estimate) |
+|---|---|---|---|---|---|
+| Lag p50, ms | 53; 52 | 3; 2 | 85; 136 | 3; 4 | 13 |
+| p99, ms | 588; 235 | 11; 11 | 2,004; 5,599 | 22; 50 | |
+| Worst, ms | 1,090; 341 | 28; 91 | 2,846; 6,383 | 69; 137 | |
+| After an outage of 60 s, seconds until lag is under 1 s | 27; 28 | 33; 32 | 53†; 42 | 21; 20 | 14 |
+| Thousand rows a second meanwhile | 385; 375 | 336; 343 | 113; 140 | 214; 227 | 620 for `bank`, 310 for `core` |
+| Capture's machine is cut off: worst lag, s | 5.0†; 6.5 | | 14.7†; 9.6 | | 1 |
+| That machine returns: worst lag, s | –; 21.8 | | –; 14.7 | | 0 |
+
+† The source was behind its own schedule, for lack of cores.
+
+The limit of the lag is this design's 5.5 round trips of 2 ms, and half a flush interval. That of the drain is the replica's 8 cores at the measured cost of a row (13 µs in `bank`, 25 in `core`), less the continuing load. That of a loss is the silence timer.
+
+**On shards,** from the generator: 28 machines with 98 cores, of which 16 shards have 64. No load held a p99 of 250 ms reliably. A backlog of 24 million rows took 39 and 33 s, and a first start of 2.3 million rows 326 and 322 s.
+The limits, which are the shards' core-seconds divided by 64, are 23 and 7 s.
+
+**One commit.** How far each stage trails the one before, in ms, typical / slowest 1%. They come from the status, sampled five times a second in run 2, so capture includes part of that call's own time.
+
+| | `bank` | `core` | Shards |
+|---|---|---|---|
+| Capture | 23 / 170 | 44 / 2,154 | 57 / 105 |
+| Queue and gate | 0 / 35 | 0 / 185 | 13 / 46 |
+| Apply, half of the channels | 9 / 64 | 37 / 3,389 | 27 / 61 |
+| 90% | 18 / 67 | 63 / 4,238 | 38 / 99 |
+| The last | 20 / 74 | 65 / 4,623 | 51 / 471 |
+| Publish (mean) | 7 | 15 | 32 |
+
+**A backlog or a start.** Seconds until half, 90% and the last had finished. With one replica the units are its 40 channels.
+
+| Phase | Half / 90% / last | Long tail | Why the last were last |
+|---|---|---|---|
+| `bank`: capture, queue, gate | 26.6; 27.6 | | One process. Nothing moved for 3 to 4 s |
+| Apply, publish | 26.6 / 26.8 / 26.8; 27.6 / 27.8 / 28.1 | 0; 0.3 | Waiting for capture |
+| `core`: capture, queue, gate | 52.5; 35.9 | | A slower machine, with 28% stolen. Nothing moved for 3; 7 s |
+| Apply, publish | 53 / 53 / 53; 40.8 / 41.4 / 41.6 | 0; 0.2 | Waiting for capture; applying the backlog |
+| Shards: 4 captures, queue, gate | 18 / 31 / 31; 22 / 29 / 29 | 13; 8 from half | Slower machines: the last had 1.3; 1.1 cores stolen |
+| 16 shards: apply, publish | 31 / 37 / 39; 29 / 29 / 33 | 2; 3 | Most waited for the gate. The last had equal rows. It used more processor time, for no known cause; had a core stolen |
+| Sharded start: creating tables | 40 / 62 / 65; 49 / 71 / 75 | 3; 4 | Waiting for their turn |
+| Copying rows, all together | Ends at 183; 187 | | Round trips to each shard in turn |
+| Indexes, analyzing | 264 / 289 / 292; 257 / 286 / 288 | 3; 2 | Waiting for their turn |
+| Opening the head | 326; 322 | | One session, for 30 s |
+
+**What the cores did up to the 90%,** in percent, in run 2. *Sending* is interrupts and the network's tunnel.
+
+| | Computing | Sending | Disk | Stolen | Waiting | For what |
+|---|---|---|---|---|---|---|
+| `bank` drain: leader | 48 | 8 | 1 | 5 | 39 | Not sampled |
+| Other nodes | 15 | 4 | 2 | 14 | 66 | The leader |
+| Replica | 68 | 3 | 0 | 3 | 26 | Apply's sessions: 27% their node, 17% `Lock:extend`, 10% `WALInsert` |
+| Standby | 20 | 4 | 1 | 3 | 71 | Its one replay process |
+| `core` drain: leader | 35 | 6 | 1 | 29 | 29 | Its `source` thread, which the decoder awaited in 11 of about 20 samples |
+| Replica | 65 | 3 | 0 | 1 | 32 | Apply's sessions: 21% `WALInsert`, 19% their node |
+| Sharded drain: captures | 31 | 11 | 0 | 16 | 42 | Three had finished early |
+| Queues | 44 | 15 | 3 | 20 | 17 | |
+| Shards | 71 | 3 | 0 | 5 | 21 | The gate |
+| Sharded start: shards | 5 | 1 | 0 | 5 | 89 | Their turn |
+
+### What it chose
+Nothing was within twice its limit but the drain of a sharded backlog, and the drain of `bank` on separate machines.
+
+| What the table shows | So |
+|---|---|
+| The replica is busy: a row costs 54 µs, and DDL stops all channels for a second | Give it less to do: real tables, written in one transaction |
+| Apply has almost no tail, and waits for capture, which is one process with one serial thread | Spread capture's work over its cores |
+| A takeover spends 2.7 to 5.4 s starting the decoder, and a returning node costs more than its loss | A spare that follows the WAL |
+| A sharded start waits for 89% of the time | Visit all servers at once |
+
+## Measuring it in the product
+The scripts sampled the status to get each stage's delay. That gave five samples a second, and counted the call's own time as capture's. The gate now follows one commit of each of capture's reports through the stages (`CommitAges`), and serves the histograms as a metric.
+
+| Option | Why not |
+|---|---|
+| The age of the newest commit whenever a stage advances | After a stall of a second, the next advance has a young commit at its end, so the stall would not show |
+| Spreading each advance evenly between its two commit times | The first commit after an idle hour would add ages of up to an hour |
+| Timing every transaction | It puts work on each transaction's path, and a field into every frame |
+
+The sample is the newest commit of a flush, so it understates the typical age by about half a flush interval. While capture catches up it reports seldom for each commit, so that time is under-represented. The bench's lag has neither bias, and stays the figure to quote.
