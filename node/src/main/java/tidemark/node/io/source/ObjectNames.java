@@ -52,13 +52,14 @@ final class ObjectNames {
           DIGESTS,
           row -> {
             ObjectKind kind = ObjectKind.valueOf(row.getString(1));
-            if (row.getLong(2) != earlier.getOrDefault(kind, NONE).hash()) {
+            if (!row.getBoolean(2)) {
               changed.add(kind);
             }
             return present.put(kind, new NameDigest(row.getLong(3), row.getLong(4)));
           },
           kinds.stream().map(ObjectKind::name).toArray(String[]::new),
-          kinds.stream().mapToLong(kind -> earlier.getOrDefault(kind, NONE).lastOid()).toArray());
+          kinds.stream().mapToLong(kind -> earlier.getOrDefault(kind, NONE).lastOid()).toArray(),
+          kinds.stream().mapToLong(kind -> earlier.getOrDefault(kind, NONE).hash()).toArray());
     }
     return new SchemaChange.NamesCompared(earlier, changed, present);
   }

@@ -1,6 +1,7 @@
 package tidemark.node.io.replica.view;
 
 import java.util.Map;
+import tidemark.node.base.postgres.OwnTransactionIds;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
@@ -96,7 +97,8 @@ public final class ReaderSchema {
 
   /** Comes after {@code tidemark_data.placeholders()} and all grants. */
   public static String refusingGrants() {
-    return Sql.load(ReaderSchema.class, "refuse-grant.sql");
+    return OwnTransactionIds.functionIn("tidemark_data")
+        + Sql.load(ReaderSchema.class, "refuse-grant.sql");
   }
 
   /** Comes after all functions have been created. */

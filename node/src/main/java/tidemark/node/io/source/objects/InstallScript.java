@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import tidemark.core.log.VersionedFormat;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.OwnTransactionIds;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.DefinitionPrinter;
 
@@ -48,6 +49,7 @@ final class InstallScript {
     SourceCatalog catalog = new SourceCatalog(name);
     Map<String, String> values = new HashMap<>();
     values.put("text_format", Database.TEXT_FORMAT_CLAUSES);
+    values.put("own_ids", OwnTransactionIds.functionIn(name));
     values.put("purpose", Sql.literal(purpose));
     values.put("written", Integer.toString(VersionedFormat.STATE.written()));
     values.put(

@@ -161,6 +161,7 @@ public final class SourceCatalog {
                 "among", "(SELECT relations FROM given)",
                 "locked_exclusively", "'{}'::oid[]",
                 "in_trigger", "false",
+                "is_own_row", "false",
                 "elsewhere", "(SELECT elsewhere FROM given)::int4[]",
                 "if_absent", "'NOT_REPLICATED'",
                 "writes",

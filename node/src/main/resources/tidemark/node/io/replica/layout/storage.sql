@@ -20,11 +20,12 @@ CREATE FUNCTION tidemark_data.copy_users_indexes(storage regclass, id int4) RETU
 DECLARE
   kind text := (SELECT split_part(relname, '_', 1) FROM pg_class WHERE oid = storage);
   former oid := (
-    SELECT max(c.oid) FROM pg_namespace n
+    SELECT c.oid FROM pg_namespace n
     JOIN pg_depend ON refclassid = n.tableoid AND refobjid = n.oid AND classid = 'pg_class'::regclass
     JOIN pg_class c ON c.oid = objid
     WHERE nspname ~ '^tidemark_retired_\d' AND relkind = 'r' AND relname LIKE format('%s\_%%\_%s', kind, id::oid)
-      AND tidemark.has_trusted_owner(c.oid));
+      AND tidemark.has_trusted_owner(c.oid)
+    ORDER BY (storage::oid::int8 - c.oid::int8) & 4294967295 LIMIT 1); -- The last before this one. OIDs wrap around.
   index record;
 BEGIN
   UPDATE tidemark_data.pending_indexes SET problem = NULL WHERE relation = id AND problem IS NOT NULL;

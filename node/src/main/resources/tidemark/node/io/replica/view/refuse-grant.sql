@@ -12,15 +12,13 @@ BEGIN
   END IF;
   SELECT relation INTO refused
   FROM (
-    SELECT oid, age(xmin) FROM pg_class WHERE age(xmin) <= 0
-    UNION SELECT attrelid, age(xmin) FROM pg_attribute WHERE age(xmin) <= 0) written(relation, row_age)
+    SELECT oid, xmin FROM pg_class WHERE age(xmin) <= 0
+    UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE age(xmin) <= 0) written(relation, writer)
   WHERE CASE
     WHEN relation IN (SELECT tidemark_data.placeholders())
       OR NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation)
         AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind <> 'v')
-    -- A later transaction's row is as young as those of our own savepoints, but is seen only once it is committed.
-    THEN pg_xact_status((pg_current_xact_id()::text::int8 + age(pg_current_xact_id()::xid) - row_age)::text::xid8)
-      IS DISTINCT FROM 'committed' END;
+    THEN tidemark_data.is_own_id(writer) END;
   IF FOUND THEN
     RAISE 'the privileges of % cannot be changed while a placeholder has its name, or in an older snapshot', refused
       USING ERRCODE = '40001', HINT = 'Try again in a new transaction, once the table is open. See "tidemark status".';

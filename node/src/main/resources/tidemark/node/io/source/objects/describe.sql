@@ -13,7 +13,7 @@ SELECT id,
     'flags', array_remove(
       ARRAY[
         CASE WHEN is_empty THEN 'EMPTY' END,
-        CASE WHEN {in_trigger} AND age(c.xmin) BETWEEN -100000000 AND 0 THEN 'OWN_CLASS' END,
+        CASE WHEN {in_trigger} AND c.own THEN 'OWN_CLASS' END,
         CASE WHEN {in_trigger} AND columns.own THEN 'OWN_COLUMNS' END,
         -- A rewrite takes the file of a transient table, which is named for that table's OID and stays locked.
         CASE WHEN {in_trigger} AND c.relfilenode = ANY ({locked_exclusively}) THEN 'OWN_FILE' END,
@@ -30,8 +30,7 @@ SELECT id,
               AND CASE
                 WHEN {thorough}
                   AND current_setting('transaction_isolation') <> 'read committed' THEN (
-                    SELECT age(xmin) BETWEEN -100000000 AND 0 FROM pg_attribute WHERE attrelid = id AND attnum = -1
-                    LIMIT 1)
+                    SELECT {is_own_row} FROM pg_attribute WHERE attrelid = id AND attnum = -1 LIMIT 1)
                 ELSE true END
             THEN 'CURRENT' END,
         CASE
@@ -78,7 +77,7 @@ SELECT id,
       OR (c.relreplident = 'f') = (indexes.key IS NOT NULL) END AS unprepared
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
-    SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
+    SELECT {is_own_row} AS own, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
       relam, relpartbound, {thorough} AND {is_selected} AS is_selected,
       {kind} AS kind, {published_as} AS published_as,
       {read_limits} AS limits, {key_version} AS key_version, {parents_version} AS parents_version,
@@ -130,7 +129,7 @@ LEFT JOIN LATERAL (
               FILTER (WHERE collations <> '{}' AND (own OR NOT carried OR NOT {in_trigger})),
             ' ')::oid[] END AS types
     FROM (
-      SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {is_in_wal} AS carried, attnum,
+      SELECT DISTINCT ON (attnum) xmin, {is_own_row} AS own, {is_in_wal} AS carried, attnum,
         attrelid, attname, atttypid, atttypmod,
         attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval,
         -- Printing a value of a row type locks the table that it belongs to. If that is taken, this table is closed

@@ -16,6 +16,25 @@ CREATE FUNCTION {name}.stored_format() RETURNS pg_catalog.int4 LANGUAGE sql IMMU
 
 {secret}
 
+{own_ids}
+
+-- An age below which no transaction id has been given out yet. It spares is-own-row.sql a call for each frozen row.
+-- PostgreSQL does not tell the next id, but refuses to give the status of a later one.
+CREATE FUNCTION {name}.age_of_future_ids() RETURNS int8
+  LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET exit_on_error = off AS $body$
+DECLARE
+  top xid8 := pg_current_xact_id_if_assigned();
+  ahead int8 := 16;
+BEGIN
+  WHILE top IS NOT NULL LOOP
+    PERFORM pg_xact_status((top::text::int8 + ahead)::text::xid8);
+    ahead := ahead * 2;
+  END LOOP;
+  RETURN 1; -- The transaction has written nothing.
+EXCEPTION WHEN invalid_parameter_value THEN
+  RETURN age(top::xid) - ahead;
+END $body$;
+
 -- Logical messages
 
 -- Writes a logical message into the WAL. Its content is "savepoint kind json", from $1, $2 and $3, where the kind is
