@@ -97,6 +97,26 @@ public final class Tuple {
     return bytes[starts[column]] == LARGE;
   }
 
+  /** Whether the row at this {@link #offset} refers to a large value. It allocates nothing. */
+  public static boolean hasLargeValue(byte[] array, int offset) {
+    int at = offset + Short.BYTES;
+    for (int left = unsigned(array, offset, Short.BYTES); left > 0; left--) {
+      if (array[at] == LARGE) {
+        return true;
+      }
+      at += array[at] == VALUE ? VALUE_HEADER_BYTES + unsigned(array, at + 1, Integer.BYTES) : 1;
+    }
+    return false;
+  }
+
+  private static int unsigned(byte[] array, int offset, int length) {
+    int value = 0;
+    for (int i = offset; i < offset + length; i++) {
+      value = value << Byte.SIZE | Byte.toUnsignedInt(array[i]);
+    }
+    return value;
+  }
+
   public LargeValue large(int column) {
     return LargeValue.decode(bytes, from(column), to(column));
   }

@@ -58,7 +58,7 @@ final class PostgresBinaries {
   }
 
   /** Anyone can create this name first, and we are about to run what is in it. */
-  private static Path ownCache() throws IOException {
+  static Path ownCache() throws IOException {
     Path cache = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-cache-" + Host.userId());
     var permissions = PosixFilePermissions.fromString("rwxr-xr-x");
     try {

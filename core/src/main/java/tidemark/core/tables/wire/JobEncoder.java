@@ -1,0 +1,142 @@
+package tidemark.core.tables.wire;
+
+import tidemark.core.Invariant;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Tuple;
+
+/**
+ * Builds one job for the extension. It can be used again after {@link #clear}, by one thread.
+ *
+ * <p>Tables and kinds may come in any order. For each table the extension writes deletes, then
+ * updates, then moves, then inserts. A job names each stored row at most once, as it was before the
+ * job.
+ *
+ * <p>A row is a {@link Tuple}, or the bytes of one from its {@link Tuple#offset} on.
+ */
+public final class JobEncoder {
+  /** The extension refuses a larger job. */
+  public static final int MAX_BYTES = 256 << 20;
+
+  /** A segment is the least that a worker takes, so these bound how unevenly a table is shared. */
+  private static final int SEGMENT_ROWS = 128;
+
+  private static final int SEGMENT_BYTES = 256 << 10;
+
+  private static final int ROWS_AT = 8;
+  private static final int FLAGS_AT = 13;
+  private static final int HAS_LARGE_VALUES = 1;
+  private static final int NO_SEGMENT = 0;
+
+  private final ByteWriter out = new ByteWriter(64 << 10);
+  private TargetTable table;
+  private int rows;
+
+  /** The open segment's kind, where its header and its rows begin, and how many rows it has. */
+  private int kind = NO_SEGMENT;
+
+  private int headerAt;
+  private int rowsAt;
+  private int segmentRows;
+
+  /** Chooses the table of the rows that follow. */
+  public JobEncoder into(TargetTable target) {
+    if (!target.equals(table)) {
+      table = target;
+      kind = NO_SEGMENT;
+    }
+    return this;
+  }
+
+  public JobEncoder insert(Tuple row) {
+    return begin('I').copy(row).end();
+  }
+
+  public JobEncoder insert(byte[] array, int offset, int length) {
+    return begin('I').copy(array, offset, length).end();
+  }
+
+  /** Replaces the row with the same key. Its unchanged TOAST values are not written again. */
+  public JobEncoder update(Tuple row) {
+    return begin('U').copy(row).end();
+  }
+
+  public JobEncoder update(byte[] array, int offset, int length) {
+    return begin('U').copy(array, offset, length).end();
+  }
+
+  /** Deletes the row with the same key or, in a keyless table, one with the same values. */
+  public JobEncoder delete(Tuple row) {
+    return begin('D').copy(row).end();
+  }
+
+  public JobEncoder delete(byte[] array, int offset, int length) {
+    return begin('D').copy(array, offset, length).end();
+  }
+
+  /**
+   * Replaces the row that has the key of {@code old} by one with another key, and keeps its
+   * unchanged TOAST values. One worker writes all of a table that has a move, so prefer a delete
+   * and an insert for a row without such values.
+   */
+  public JobEncoder move(Tuple old, Tuple row) {
+    return begin('M').copy(old).copy(row).end();
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  public int size() {
+    return out.size();
+  }
+
+  /** The job is the first {@link #size} bytes. They are valid until the next change. */
+  public byte[] array() {
+    return out.array();
+  }
+
+  public byte[] toArray() {
+    return out.toArray();
+  }
+
+  public void clear() {
+    out.clear();
+    table = null;
+    rows = 0;
+    kind = NO_SEGMENT;
+  }
+
+  private JobEncoder begin(int wanted) {
+    if (wanted != kind || segmentRows == SEGMENT_ROWS || out.size() - rowsAt >= SEGMENT_BYTES) {
+      Invariant.check(table != null, "a row of a job needs a table");
+      kind = wanted;
+      headerAt = out.size();
+      out.int32(0).int32(table.oid()).int32(0).int8(kind).int8(0);
+      out.int16(table.attributes().length);
+      for (short attribute : table.attributes()) {
+        out.int16(attribute);
+      }
+      rowsAt = out.size();
+      segmentRows = 0;
+    }
+    return this;
+  }
+
+  private JobEncoder copy(Tuple row) {
+    return copy(row.array(), row.offset(), Short.BYTES + row.sizeBytes());
+  }
+
+  private JobEncoder copy(byte[] array, int offset, int length) {
+    out.bytes(array, offset, length);
+    if (Tuple.hasLargeValue(array, offset)) {
+      out.array()[headerAt + FLAGS_AT] = HAS_LARGE_VALUES;
+    }
+    return this;
+  }
+
+  private JobEncoder end() {
+    rows++;
+    out.int32At(headerAt, out.size() - rowsAt).int32At(headerAt + ROWS_AT, ++segmentRows);
+    return this;
+  }
+}

@@ -1,0 +1,48 @@
+-- The objects through which the library "tidemark" is called. extension/README.md describes them.
+
+CREATE FUNCTION tidemark_data.write(job bytea, workers int4) RETURNS int4
+  LANGUAGE c STRICT AS 'tidemark', 'tidemark_write';
+CREATE FUNCTION tidemark_data.hire(workers int4) RETURNS int4 LANGUAGE c STRICT AS 'tidemark', 'tidemark_hire';
+CREATE FUNCTION tidemark_data.row_hash(record) RETURNS int8
+  LANGUAGE c STRICT IMMUTABLE PARALLEL SAFE AS 'tidemark', 'tidemark_row_hash';
+
+CREATE FUNCTION tidemark_data.tripwire(internal) RETURNS table_am_handler
+  LANGUAGE c AS 'tidemark', 'tidemark_tripwire';
+CREATE ACCESS METHOD tidemark TYPE TABLE HANDLER tidemark_data.tripwire;
+
+CREATE FUNCTION tidemark_data.vouch() RETURNS void LANGUAGE c AS 'tidemark', 'tidemark_vouch';
+CREATE FUNCTION tidemark_data.unvouch() RETURNS void LANGUAGE c AS 'tidemark', 'tidemark_unvouch';
+CREATE FUNCTION tidemark_data.is_vouched() RETURNS bool
+  LANGUAGE c STABLE PARALLEL SAFE AS 'tidemark', 'tidemark_is_vouched';
+CREATE FUNCTION tidemark_data.require_vouched() RETURNS bool
+  LANGUAGE c STABLE PARALLEL SAFE AS 'tidemark', 'tidemark_require_vouched';
+
+-- Every replicated table, partitioned ones too. A reader gets 40001 if its snapshot does not see the transaction
+-- "changed", or if there is a reason in "closed". The library reads these four columns by their numbers.
+CREATE TABLE tidemark_data.guarded_table (
+  relation regclass PRIMARY KEY, changed xid8, closed text, hint text) USING heap WITH (vacuum_truncate = off);
+
+-- Sessions cache those rows. The trigger tells them not to while a transaction is changing any.
+CREATE FUNCTION tidemark_data.guards_change() RETURNS trigger LANGUAGE c AS 'tidemark', 'tidemark_guards_change';
+CREATE TRIGGER guards_change BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON tidemark_data.guarded_table
+  EXECUTE FUNCTION tidemark_data.guards_change();
+ALTER TABLE tidemark_data.guarded_table ENABLE ALWAYS TRIGGER guards_change;
+
+-- For a change that an older snapshot would see wrongly, such as TRUNCATE or a rewrite. The table's ancestors show its
+-- rows, so they change with it. "members" says whether its partitions and children do.
+CREATE FUNCTION tidemark_data.mark_changed(changed_table regclass, members bool DEFAULT true) RETURNS void
+  LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE below (relation) AS (
+    SELECT changed_table::oid
+    UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = relation WHERE members
+  ), affected (relation) AS (
+    TABLE below
+    UNION SELECT inhparent FROM pg_inherits JOIN affected ON inhrelid = relation
+  )
+  INSERT INTO tidemark_data.guarded_table (relation, changed) SELECT relation, pg_current_xact_id() FROM affected
+  ON CONFLICT (relation) DO UPDATE SET changed = excluded.changed
+$$;
+
+REVOKE ALL ON FUNCTION tidemark_data.write, tidemark_data.hire, tidemark_data.vouch, tidemark_data.unvouch,
+  tidemark_data.guards_change, tidemark_data.mark_changed FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark_data.row_hash, tidemark_data.is_vouched, tidemark_data.require_vouched TO PUBLIC;
