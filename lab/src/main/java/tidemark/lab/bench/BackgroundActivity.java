@@ -35,9 +35,9 @@ final class BackgroundActivity implements AutoCloseable {
 
   private static final String SIZES =
       """
-      SELECT (sum(bytes) FILTER (WHERE relname ~ '^undo_'))::int8 >> 20, sum(bytes)::int8 >> 20
+      SELECT coalesce(sum(bytes) FILTER (WHERE relname ~ '^undo_'), 0)::int8 >> 20, sum(bytes)::int8 >> 20
       FROM pg_class, pg_total_relation_size(oid) bytes
-      WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
+      WHERE relnamespace::regnamespace::text IN ('tidemark_data', 'public') AND relkind = 'r'
       """;
 
   private static final String CURRENT_TABLES =

@@ -21,9 +21,11 @@ import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
+import tidemark.lab.rig.SiteLayouts;
 import tidemark.lab.workload.Readers;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
+import tidemark.node.base.config.Layout;
 
 /** Runs Tidemark and then each peer, and prints what they did. */
 @Command(
@@ -76,13 +78,14 @@ public final class BenchCommand implements Callable<Integer> {
     Map<String, Result> results = new LinkedHashMap<>();
     try (InitialSyncTrial trial = new InitialSyncTrial(options.version(), options.rows)) {
       trial.writeHistory();
-      try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
+      try (BenchServers servers = tidemarksServers()) {
         LocalCluster.Builder cluster = cluster(trial.sourceUri(), servers);
         options.settings.forEach(cluster::set);
         results.put("tidemark", trial.tidemark(servers, cluster));
+        SiteLayouts.require(options.layout, servers.replica());
       }
       if (options.peersToRun().contains(Peer.NATIVE)) {
-        try (BenchServers servers = new BenchServers(options.version(), Site.Layout.ONE_SERVER)) {
+        try (BenchServers servers = subscribersServers()) {
           results.put("native", trial.subscription(servers));
         }
       }
@@ -90,10 +93,20 @@ public final class BenchCommand implements Callable<Integer> {
     return results;
   }
 
+  private BenchServers tidemarksServers() {
+    return new BenchServers(options.version(), options.siteShape(), options.layout);
+  }
+
+  /** A subscriber needs no extension. */
+  private BenchServers subscribersServers() {
+    return new BenchServers(options.version(), Site.Layout.ONE_SERVER, Layout.VERSIONS);
+  }
+
   private LocalCluster.Builder cluster(String source, BenchServers servers) {
     return LocalCluster.between(source, servers.site())
         .shape(ClusterShape.parse(options.cluster))
-        .channels(options.channels);
+        .channels(options.channels)
+        .set("layout", options.layout.toString());
   }
 
   private DrivenSource openBank(BenchServers servers) {
@@ -105,7 +118,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Result fromBank() {
-    try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
+    try (BenchServers servers = tidemarksServers()) {
       openBank(servers);
       return tidemark(servers, options.readers());
     }
@@ -113,7 +126,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Result fromGenerator() {
     Workload workload = options.generatorWorkload();
-    try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
+    try (BenchServers servers = tidemarksServers()) {
       servers.startGenerator(workload);
       servers.site().grantToReader();
       return tidemark(servers, workload.readers());
@@ -128,13 +141,15 @@ public final class BenchCommand implements Callable<Integer> {
     options.settings.forEach(cluster::set);
     try (Replicator replicator = new TidemarkCluster(cluster.start());
         Checker checker = Checker.start(servers.site().readerUri(), source.oracle(), readers)) {
-      return new Trial("tidemark", servers, replicator, checker).run(options.phases());
+      Result result = new Trial("tidemark", servers, replicator, checker).run(options.phases());
+      SiteLayouts.require(options.layout, servers.replica());
+      return result;
     }
   }
 
   private Result subscriptions(Peer peer) {
 
-    try (BenchServers servers = new BenchServers(options.version(), Site.Layout.ONE_SERVER)) {
+    try (BenchServers servers = subscribersServers()) {
       DrivenSource bank = openBank(servers);
       Replicator replicator =
           peer == Peer.FILTERED
@@ -181,9 +196,10 @@ public final class BenchCommand implements Callable<Integer> {
         options.seed,
         options.channels,
         options.cluster,
+        options.layout,
         options.settings,
-        options.layout().servers() == 1 ? null : options.shards,
-        options.layout().servers() == 1 ? null : options.copies,
+        options.siteShape().servers() == 1 ? null : options.shards,
+        options.siteShape().servers() == 1 ? null : options.copies,
         options.postgres,
         options.batch == 0 ? null : options.batch,
         options.width == 1 ? null : options.width,

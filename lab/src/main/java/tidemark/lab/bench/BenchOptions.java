@@ -28,6 +28,7 @@ import tidemark.lab.workload.GeneratedCore;
 import tidemark.lab.workload.Readers;
 import tidemark.lab.workload.Workload;
 import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Layout;
 
 /** What the bench is asked to do. No default depends on the machine, so that runs compare. */
 final class BenchOptions {
@@ -150,6 +151,12 @@ final class BenchOptions {
   @Option(names = "--channels", paramLabel = "N", description = "Default: 40.")
   int channels = 40;
 
+  @Option(
+      names = "--layout",
+      paramLabel = "LAYOUT",
+      description = "Of the replica: versions (default) or tables, which builds the extension.")
+  Layout layout = Layout.VERSIONS;
+
   @Option(names = "--shards", paramLabel = "N", description = "Of the replica (default: 1).")
   int shards = 1;
 
@@ -271,7 +278,7 @@ final class BenchOptions {
     require(
         background.reports == 0 || source == Source.POSTGRES, "--reports needs --source postgres");
     require(
-        background.plan().isEmpty() || layout().servers() == 1,
+        background.plan().isEmpty() || siteShape().servers() == 1,
         "--readers, --stall and --day need a replica of one server");
     require(
         background.plan().isEmpty() || peersToRun().isEmpty(),
@@ -305,11 +312,15 @@ final class BenchOptions {
     require(
         !(where || peersFirst) || !phases.contains(Phase.COPY),
         "--where and --peers-first are not for the copy phase");
+    require(
+        layout == Layout.VERSIONS || (siteShape().servers() == 1 && !background.pin),
+        "--shards, --copies and --pin need --layout versions");
+    require(!settings.containsKey("layout"), "choose the layout by --layout, and not by --set");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
     checkSource();
-    require(layout().shards() <= channels, "--shards must be at most --channels");
+    require(siteShape().shards() <= channels, "--shards must be at most --channels");
     ClusterShape.parse(cluster);
     version();
   }
@@ -341,7 +352,7 @@ final class BenchOptions {
         : peers.stream().filter(peer -> peer != Peer.NONE).sorted().toList();
   }
 
-  Site.Layout layout() {
+  Site.Layout siteShape() {
     return Site.Layout.of(shards, copies);
   }
 

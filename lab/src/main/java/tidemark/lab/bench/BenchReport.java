@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import tidemark.lab.checker.CheckReport.Violation;
 import tidemark.lab.checker.LagReport;
+import tidemark.node.base.config.Layout;
 
 /**
  * The bench's output, field for field as {@code --json} prints it; {@code docs/bench.md} says what
@@ -31,6 +32,7 @@ record BenchReport(
       long seed,
       int channels,
       String cluster,
+      Layout layout,
       Map<String, String> settings,
       Integer shards,
       Integer copies,

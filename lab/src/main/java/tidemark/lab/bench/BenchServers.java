@@ -16,7 +16,9 @@ import tidemark.lab.rig.GeneratorProcess;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Site;
+import tidemark.lab.rig.SiteLayouts;
 import tidemark.lab.workload.Workload;
+import tidemark.node.base.config.Layout;
 
 /** A fresh source and an empty replica, set up in the same way for every replicator. */
 final class BenchServers implements AutoCloseable {
@@ -37,9 +39,12 @@ final class BenchServers implements AutoCloseable {
   }
 
   /** A source must be added before these servers can be used. */
-  BenchServers(Postgres.Version version, Site.Layout layout) {
+  BenchServers(Postgres.Version version, Site.Layout shape, Layout layout) {
     this(version);
-    site = Site.start(layout, () -> startServer(version, layout.shards() * layout.copies()));
+    Map<String, String> settings =
+        SiteLayouts.serverSettings(
+            layout, version, serverSettings(shape.shards() * shape.copies()));
+    site = Site.start(shape, () -> Postgres.start(version, settings));
     closers.push(site::close);
     site.servers().forEach(server -> servers.add(server.postgres()));
     replica = site.heads().get(0).database();

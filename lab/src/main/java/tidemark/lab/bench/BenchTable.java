@@ -58,9 +58,10 @@ final class BenchTable {
                 setup.size(),
                 setup.seed()));
     text.append(
-        "Cluster %s, %d channels%s%n"
+        "Cluster %s, layout %s, %d channels%s%n"
             .formatted(
                 setup.cluster(),
+                setup.layout(),
                 setup.channels(),
                 setup.settings().isEmpty() ? "" : ", " + setup.settings()));
     text.append(

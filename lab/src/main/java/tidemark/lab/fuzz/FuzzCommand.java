@@ -22,6 +22,7 @@ import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Layout;
 
 /** {@code tidemark fuzz}. */
 @Command(
@@ -45,6 +46,12 @@ public final class FuzzCommand implements Callable<Integer> {
 
   @Option(names = "--seconds", paramLabel = "N", description = "How long to run (default: 60).")
   private int seconds = 60;
+
+  @Option(
+      names = "--layout",
+      paramLabel = "LAYOUT",
+      description = "Of the replica: versions (default) or tables, which builds the extension.")
+  private Layout layout = Layout.VERSIONS;
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: 1, a single server.")
   private int shards = 1;
@@ -127,6 +134,9 @@ public final class FuzzCommand implements Callable<Integer> {
           "",
           "");
     }
+    if (layout == Layout.TABLES && shards * copies > 1) {
+      throw new ConfigException("--shards and --copies need --layout versions", "", "");
+    }
     return Scratch.exitCodeOf(
         () -> {
           replay.ifPresentOrElse(this::replay, this::playRandomRounds);
@@ -148,6 +158,7 @@ public final class FuzzCommand implements Callable<Integer> {
                       versions,
                       Site.Layout.of(shards, copies),
                       siteContinues ? "continue" : "wait",
+                      layout,
                       steps,
                       timeLeft));
     }
@@ -229,6 +240,7 @@ public final class FuzzCommand implements Callable<Integer> {
       Map<String, Object> summary = new LinkedHashMap<>();
       summary.put("seed", seed);
       summary.put("shards", shards);
+      summary.put("layout", layout);
       summary.putAll(counts.byName());
       summary.put("findings", findings);
       System.out.println(Json.write(summary));

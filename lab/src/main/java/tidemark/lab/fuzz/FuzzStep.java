@@ -33,8 +33,8 @@ sealed interface FuzzStep {
 
   enum Action {
     /**
-     * The first line of a log: the versions of source and replica, the number of shards, and
-     * perhaps of copies, and then perhaps {@code continue} for a site that does not wait.
+     * The first line of a log: the versions of source and replica and the number of shards. The
+     * number of copies, {@code wait} or {@code continue}, and the layout may follow.
      */
     SERVERS,
     START_TIDEMARK,

@@ -13,6 +13,7 @@ import tidemark.lab.fuzz.FuzzStep.Action;
 import tidemark.lab.fuzz.SchemaSnapshot.Table;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
+import tidemark.node.base.config.Layout;
 
 /**
  * Draws the steps of one round: which session goes next, where its transactions begin and end, and
@@ -61,21 +62,23 @@ final class RandomWorkload {
 
   void run(
       List<Postgres.Version> versions,
-      Site.Layout layout,
+      Site.Layout shape,
       String onClosedTable,
+      Layout layout,
       int steps,
       BooleanSupplier timeLeft)
       throws SQLException {
     control(
         Action.SERVERS,
-        "%s %s %d %d %s"
+        "%s %s %d %d %s %s"
             .formatted(
                 random.pick(versions),
                 random.pick(versions),
-                layout.shards(),
-                layout.copies(),
-                onClosedTable));
-    replicaServers = layout.servers();
+                shape.shards(),
+                shape.copies(),
+                onClosedTable,
+                layout));
+    replicaServers = shape.servers();
     prepareSource();
     control(Action.START_TIDEMARK, "");
     for (int i = random.percent(30) ? 150 : 0; i > 0; i--) {

@@ -23,11 +23,12 @@ import tidemark.lab.rig.Wait;
 
 /** One client of the replica. A read is empty if the server as a whole refused it, or was away. */
 final class ReplicaReader implements AutoCloseable {
+  /** The source's tables. They are real tables in one layout, and views in the other. */
   private static final String TABLES =
       """
       SELECT format('%I.%I', n.nspname, c.relname)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-      WHERE c.relkind = 'v' AND n.nspname !~ '^(pg_|tidemark|information_schema)'
+      WHERE c.relkind IN ('r', 'p', 'v') AND n.nspname !~ '^(pg_|tidemark|information_schema)'
         AND NOT EXISTS (SELECT FROM tidemark_data.followed WHERE relation = c.oid AND kind = 'VIEW')
         AND c.relname !~ '^_tm_(covered|spent|replaced)_' ORDER BY 1""";
 

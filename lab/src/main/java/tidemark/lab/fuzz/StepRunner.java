@@ -22,8 +22,10 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.OrdinaryReader;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
+import tidemark.lab.rig.SiteLayouts;
 import tidemark.lab.rig.Wait;
 import tidemark.node.Json;
+import tidemark.node.base.config.Layout;
 
 /** The servers of one round. It runs steps on them, and throws at the first finding. */
 final class StepRunner implements AutoCloseable {
@@ -55,6 +57,7 @@ final class StepRunner implements AutoCloseable {
   private ReplicaReader reader;
   private boolean installing = true;
   private boolean siteWaits;
+  private Layout layout;
   private boolean isDown;
 
   StepRunner(Optional<Path> launcher, Duration timeout, boolean readsOnly, FuzzCounts counts) {
@@ -126,8 +129,10 @@ final class StepRunner implements AutoCloseable {
     Postgres.Version version = Postgres.Version.valueOf(versionsAndShards[1]);
     int copies = versionsAndShards.length > 3 ? Integer.parseInt(versionsAndShards[3]) : 1;
     siteWaits = versionsAndShards.length < 5 || !versionsAndShards[4].equals("continue");
-    Site.Layout layout = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), copies);
-    replica = Site.start(layout, () -> Postgres.start(version, SMALL_SERVER));
+    layout = versionsAndShards.length > 5 ? Layout.parse(versionsAndShards[5]) : Layout.VERSIONS;
+    Site.Layout shape = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), copies);
+    Map<String, String> ofReplica = SiteLayouts.serverSettings(layout, version, SMALL_SERVER);
+    replica = Site.start(shape, () -> Postgres.start(version, ofReplica));
     // The readers compare whole tables, also those that have policies.
     String exempt = "ALTER ROLE " + OrdinaryReader.ROLE + " BYPASSRLS";
     source.execute(exempt);
@@ -144,6 +149,9 @@ final class StepRunner implements AutoCloseable {
             .jvmOption("-XX:TieredStopAtLevel=1")
             .jvmOption("-Dtidemark.longestHandoverPauseMillis=100");
     cluster.set("on-closed-table", siteWaits ? "wait" : "continue");
+    if (layout != Layout.VERSIONS) {
+      cluster.set("layout", layout.toString()); // Older builds know no such setting.
+    }
     launcher.ifPresent(cluster::launcher);
     tidemark = cluster.start();
 
@@ -218,6 +226,9 @@ final class StepRunner implements AutoCloseable {
       throw stopped();
     }
     history.check(read.get(0));
+    if (installing) {
+      SiteLayouts.require(layout, heads().get(0));
+    }
     interference.checkServerLog(sourceServer.log(), installing);
     installing = false;
     return read.get(0);

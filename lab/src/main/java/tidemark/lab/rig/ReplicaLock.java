@@ -6,6 +6,7 @@ import java.sql.Statement;
 import java.util.Properties;
 import org.postgresql.PGConnection;
 import tidemark.core.ProblemException;
+import tidemark.node.base.config.Layout;
 
 /** Someone's open transaction on the replica, holding a lock until it is closed. */
 public final class ReplicaLock implements AutoCloseable {
@@ -22,6 +23,8 @@ public final class ReplicaLock implements AutoCloseable {
       connection = replica.connect(name);
       connection.setAutoCommit(false);
       try (Statement statement = connection.createStatement()) {
+        // Real tables let only Tidemark's own sessions take such locks.
+        statement.execute("SET tidemark.writer = on");
         statement.execute(sql);
       }
       pid = connection.unwrap(PGConnection.class).getBackendPID();
@@ -43,6 +46,9 @@ public final class ReplicaLock implements AutoCloseable {
 
   /** Where the replica keeps a table's current rows. */
   public static String storageOf(Database replica, String table) {
+    if (SiteLayouts.of(replica) == Layout.TABLES) {
+      return table;
+    }
     return replica.value(
         "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_[0-9]+$'"
             .formatted(table));

@@ -157,18 +157,22 @@ final class CrashScenario {
   }
 
   private static void zombies(ScenarioRun run) {
-    Status both =
+    int atWork = run.servers().commitsChannelsTogether() ? 1 : 2;
+    Status placed =
         run.awaitStatus(
-            "both apply nodes to have channels",
-            status -> NodeMachines.workers(status).size() == 2);
-    String worker = NodeMachines.workers(both).get(new Random(run.seed()).nextInt(2));
+            atWork + " of the apply nodes to have channels",
+            status -> NodeMachines.workers(status).size() == atWork);
+    String worker = NodeMachines.workers(placed).get(new Random(run.seed()).nextInt(atWork));
     zombie(
         run,
         worker,
         status ->
             !NodeMachines.workers(status).isEmpty()
                 && !NodeMachines.workers(status).contains(worker),
-        status -> NodeMachines.workers(status).contains(worker));
+        status ->
+            atWork == 1
+                ? status.nodes().stream().allMatch(node -> Boolean.TRUE.equals(node.up()))
+                : NodeMachines.workers(status).contains(worker));
     String capture = run.status().capture();
     ChildProcess node = run.servers().cluster().node(capture);
     int logged = node.log().length();

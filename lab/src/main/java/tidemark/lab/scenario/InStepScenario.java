@@ -81,8 +81,10 @@ final class InStepScenario {
       double began = run.event("a session on the replica locks account " + account);
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();
-      run.await("the other channels to run ahead", () -> 2 * gauge.widest() >= skew);
-      run.sheet().shown("the stall used the skew", gauge.widest() + " " + measure.unit());
+      if (!run.servers().commitsChannelsTogether()) {
+        run.await("the other channels to run ahead", () -> 2 * gauge.widest() >= skew);
+        run.sheet().shown("the stall used the skew", gauge.widest() + " " + measure.unit());
+      }
       run.hold(began, run.scale().stall().dividedBy(2));
       List<FaultTarget> victims =
           Stream.concat(cluster.nodesWith("gate").stream(), cluster.nodesWith("apply").stream())
@@ -97,6 +99,10 @@ final class InStepScenario {
           status -> String.valueOf(status.waitingFor()).contains("pid " + lock.pid()));
       run.hold(began, run.scale().stall());
       run.expectWaiting("stall", bound);
+      if (run.servers().commitsChannelsTogether()) {
+        run.sheet()
+            .promise("no channel runs ahead", gauge.widest() == 0 && gauge.readings() > 0, "");
+      }
     }
     double released = run.event("the lock is released");
     run.sheet().figure("stall: lag is under 1 s again after", run.recover(released), "s");

@@ -3,6 +3,8 @@ package tidemark.lab.scenario;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import tidemark.node.base.config.Layout;
 
 /** The scenarios, and how one of their variants is run, from starting the servers to the report. */
 enum Scenario {
@@ -17,7 +19,7 @@ enum Scenario {
   SWITCHOVER;
 
   /** What the user chooses, besides the scenario and its variant. */
-  record Choices(ScenarioSource.Kind source, Scale scale, long seed) {}
+  record Choices(ScenarioSource.Kind source, Scale scale, Layout layout, long seed) {}
 
   List<Variant> variants() {
     return switch (this) {
@@ -43,14 +45,22 @@ enum Scenario {
     };
   }
 
+  /** Real tables have one server, and can neither be grown nor promoted yet. */
+  boolean runs(Variant variant, Scale scale, Layout layout) {
+    return layout == Layout.VERSIONS
+        || (!Set.of(FAILOVER, GROW, SWITCHOVER).contains(this)
+            && variant.needs(scale, layout).site.servers() == 1);
+  }
+
   ScenarioReport play(Variant variant, Choices choices, PrintStream out) {
-    ScenarioRequirements needs = variant.needs().apply(new ScenarioRequirements(choices.scale()));
+    ScenarioRequirements needs = variant.needs(choices.scale(), choices.layout());
     out.printf(
         Locale.ROOT,
-        "%n%s, variant %s: %s source, %,.0f transactions a second, %d channels, seed %d%n",
+        "%n%s, variant %s: %s source, layout %s, %,.0f transactions a second, %d channels, seed %d%n",
         this,
         variant.name(),
         choices.source(),
+        choices.layout(),
         needs.rate,
         choices.scale().channels(),
         choices.seed());

@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.Json;
 import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Layout;
 
 /** {@code tidemark scenario}. */
 @Command(
@@ -22,6 +23,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       boolean passed,
       String source,
       Scale scale,
+      Layout layout,
       long seed,
       int cores,
       List<ScenarioReport> runs) {}
@@ -40,6 +42,12 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "bank (default), or for failover also core, which runs on postgres.")
   private Scale.Tables workload = Scale.Tables.BANK;
+
+  @Option(
+      names = "--layout",
+      paramLabel = "LAYOUT",
+      description = "Of the replica: versions (default) or tables, which builds the extension.")
+  private Layout layout = Layout.VERSIONS;
 
   @Option(
       names = "--size",
@@ -82,8 +90,17 @@ public final class ScenarioCommand implements Callable<Integer> {
     if (scenario == Scenario.SWITCHOVER || workload == Scale.Tables.CORE) {
       source = ScenarioSource.Kind.POSTGRES;
     }
-    List<Variant> variants = chosenVariants();
-    return Scratch.exitCodeOf(() -> play(variants, new Scenario.Choices(source, scale, seed)));
+    List<Variant> variants =
+        chosenVariants().stream().filter(each -> scenario.runs(each, scale, layout)).toList();
+    if (variants.isEmpty()) {
+      throw new ConfigException(
+          "%s does not run on the layout \"%s\""
+              .formatted(variant.orElse(scenario.toString()), layout),
+          "",
+          "Leave out --layout.");
+    }
+    return Scratch.exitCodeOf(
+        () -> play(variants, new Scenario.Choices(source, scale, layout, seed)));
   }
 
   private List<Variant> chosenVariants() {
@@ -126,7 +143,8 @@ public final class ScenarioCommand implements Callable<Integer> {
       int cores = Runtime.getRuntime().availableProcessors();
       System.out.println(
           Json.write(
-              new Summary(passed, source.toString(), choices.scale(), seed, cores, reports)));
+              new Summary(
+                  passed, source.toString(), choices.scale(), layout, seed, cores, reports)));
     }
     return passed ? 0 : 1;
   }

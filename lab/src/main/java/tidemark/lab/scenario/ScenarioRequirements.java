@@ -10,10 +10,12 @@ import tidemark.lab.rig.SmallDisk;
 import tidemark.lab.workload.Batch;
 import tidemark.lab.workload.CoreSchema;
 import tidemark.node.Json;
+import tidemark.node.base.config.Layout;
 
 /** What a variant needs. Unless it says more, that is the bank under load on a usual cluster. */
 final class ScenarioRequirements {
   final Scale scale;
+  final Layout layout;
   final Map<String, String> settings = new LinkedHashMap<>();
   final Map<String, String> sourceSettings = new LinkedHashMap<>();
   ClusterShape shape;
@@ -33,7 +35,8 @@ final class ScenarioRequirements {
   Optional<Integer> coreTables = Optional.empty();
   boolean sourceStandby;
 
-  ScenarioRequirements(Scale scale) {
+  ScenarioRequirements(Scale scale, Layout layout) {
+    this.layout = layout;
     this.scale = scale;
     shape =
         scale.pick(ClusterShape.FULL, ClusterShape.parse("coordination+queue,capture+gate+apply"));
@@ -60,13 +63,13 @@ final class ScenarioRequirements {
     return this;
   }
 
-  ScenarioRequirements site(Site.Layout layout) {
-    site = layout;
+  ScenarioRequirements site(Site.Layout servers) {
+    site = servers;
     return this;
   }
 
-  ScenarioRequirements secondSite(Site.Layout layout) {
-    secondSite = Optional.of(layout);
+  ScenarioRequirements secondSite(Site.Layout servers) {
+    secondSite = Optional.of(servers);
     return this;
   }
 

@@ -17,9 +17,11 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
+import tidemark.lab.rig.SiteLayouts;
 import tidemark.lab.rig.SmallDisk;
 import tidemark.lab.rig.Wait;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Layout;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
@@ -40,11 +42,13 @@ final class ScenarioServers implements AutoCloseable {
   private final Optional<SmallDisk> disk;
   private final LocalCluster cluster;
   private final boolean awaitsEveryCopy;
+  private final Layout layout;
   private volatile Config config;
   private Optional<SourceStandby> sourceStandby = Optional.empty();
 
   ScenarioServers(ScenarioRequirements needs, ScenarioSource.Kind kind, long seed) {
     awaitsEveryCopy = needs.builtBeforeTheLoad;
+    layout = needs.layout;
     try {
       closers.push(proxy::close);
       closers.push(nodeProxies::close);
@@ -55,7 +59,7 @@ final class ScenarioServers implements AutoCloseable {
       succession.ifPresent(sites -> closers.push(sites::close));
       secondSite =
           needs.secondSite.map(
-              layout -> Site.start(SECOND_SITE, layout, servers(needs.scale, layout)));
+              shape -> Site.start(SECOND_SITE, shape, servers(needs.scale, shape)));
       secondSite.ifPresent(second -> closers.push(second::close));
       source =
           kind == ScenarioSource.Kind.GENERATOR
@@ -79,11 +83,13 @@ final class ScenarioServers implements AutoCloseable {
     }
   }
 
-  private static Supplier<Postgres> servers(Scale scale, Site.Layout layout) {
+  private Supplier<Postgres> servers(Scale scale, Site.Layout shape) {
     String buffers =
-        layout.servers() == 1 ? scale.pick("2GB", "128MB") : scale.pick("512MB", "32MB");
+        shape.servers() == 1 ? scale.pick("2GB", "128MB") : scale.pick("512MB", "32MB");
+    Map<String, String> settings =
+        Map.of("shared_buffers", buffers, "max_wal_size", scale.pick("3GB", "1GB"));
     return () ->
-        Postgres.start(Map.of("shared_buffers", buffers, "max_wal_size", scale.pick("3GB", "1GB")));
+        Postgres.start(SiteLayouts.serverSettings(layout, Postgres.Version.DEFAULT, settings));
   }
 
   private BankSource openBank(ScenarioRequirements needs, long seed) {
@@ -113,6 +119,7 @@ final class ScenarioServers implements AutoCloseable {
         LocalCluster.between(source.loaded().uri(), site)
             .shape(needs.shape)
             .channels(needs.scale.channels())
+            .set("layout", layout.toString())
             .jvmOption(MemoryPeaks.JVM_OPTION);
     if (needs.scale.size() == Scale.Size.SMALL) {
       // In so short a life, the optimizing compiler would take half of a node's processor time.
@@ -147,6 +154,7 @@ final class ScenarioServers implements AutoCloseable {
 
   void awaitReady(Duration timeout) {
     cluster.awaitReadable(timeout);
+    SiteLayouts.require(layout, replica());
     if (awaitsEveryCopy
         && !Wait.until(timeout, () -> status().filter(ScenarioServers::allFollow).isPresent())) {
       throw new ProblemException("some copy has not been built", "", "");
@@ -155,6 +163,11 @@ final class ScenarioServers implements AutoCloseable {
 
   static boolean allFollow(Status status) {
     return status.copies().stream().allMatch(copy -> copy.state().equals("following"));
+  }
+
+  /** With real tables all channels commit together, and one node applies them all. */
+  boolean commitsChannelsTogether() {
+    return layout == Layout.TABLES;
   }
 
   ScenarioSource source() {
@@ -171,8 +184,8 @@ final class ScenarioServers implements AutoCloseable {
   }
 
   /** Starts the servers of the readers' next site, and adds them to the cluster file. */
-  Site addSite(String name, Site.Layout layout, Scale scale) {
-    Site next = Site.start(name, layout, servers(scale, layout));
+  Site addSite(String name, Site.Layout shape, Scale scale) {
+    Site next = Site.start(name, shape, servers(scale, shape));
     succession.orElseThrow().add(next);
     next.settings(UnaryOperator.identity()).forEach(cluster::set);
     return next;

@@ -28,14 +28,33 @@ final class StallScenario {
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();
       String cause = "lock held by pid " + lock.pid();
-      // Channels that share its connection are held up too, but only for a moment.
-      run.await("one channel alone to be behind", () -> behind(run, bound).size() == 1);
-      int channel = behind(run, bound).get(0);
+      int channel =
+          run.servers().commitsChannelsTogether()
+              ? namedChannelOfAccounts(run, cause)
+              : onlyChannelBehind(run, bound);
       run.expectNamed("lock", began, channel, cause);
       runFault(run, "lock", began, channel, bound);
       reportBacklog(run, rows);
     }
     recover(run, run.event("the lock is released"));
+  }
+
+  /** Channels that share its connection are held up too, but only for a moment. */
+  private static int onlyChannelBehind(ScenarioRun run, Lsn bound) {
+    run.await("one channel alone to be behind", () -> behind(run, bound).size() == 1);
+    return behind(run, bound).get(0);
+  }
+
+  /** All channels stand at one LSN, so only the status can tell which of them has met the lock. */
+  private static int namedChannelOfAccounts(ScenarioRun run, String cause) {
+    return run.awaitStatus(
+            "the status to name a channel of accounts",
+            status ->
+                status.waitingFor() != null
+                    && status.waitingFor().reason().contains(cause)
+                    && status.waitingFor().tables().contains("public.accounts"))
+        .waitingFor()
+        .channel();
   }
 
   /** The channels that have not got past {@code bound}, by the replica's progress rows. */

@@ -1,0 +1,40 @@
+package tidemark.lab.rig;
+
+import java.util.HashMap;
+import java.util.Map;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.Layout;
+
+/** What a server needs for each {@link Layout}, and which one it really has. */
+public final class SiteLayouts {
+  /** Room for the extension's workers, beside PostgreSQL's usual eight. */
+  private static final String WORKER_PROCESSES = "48";
+
+  private SiteLayouts() {}
+
+  /** These settings of a replica's server, and those that the layout needs. */
+  public static Map<String, String> serverSettings(
+      Layout layout, Postgres.Version version, Map<String, String> settings) {
+    Map<String, String> all = new HashMap<>(settings);
+    if (layout == Layout.TABLES) {
+      all.putAll(ExtensionLibrary.settings(version));
+      all.putIfAbsent("max_worker_processes", WORKER_PROCESSES);
+    }
+    return all;
+  }
+
+  /** It goes by the server's catalogs and not by the file, so that no figure is mislabelled. */
+  public static Layout of(Database replica) {
+    String method = "SELECT EXISTS (SELECT FROM pg_am WHERE amname = 'tidemark')";
+    return replica.value(method).equals("t") ? Layout.TABLES : Layout.VERSIONS;
+  }
+
+  /** Call it once the replica has been readable. */
+  public static void require(Layout wanted, Database replica) {
+    Layout found = of(replica);
+    if (found != wanted) {
+      throw new ProblemException(
+          "the replica has the layout \"%s\", and not \"%s\"".formatted(found, wanted), "", "");
+    }
+  }
+}
