@@ -3,7 +3,8 @@
 
     run.py LABEL [OPTION OF ./tidemark bench]...
 
-usual99 is the median of the seconds' p99. TIMELINE=1 adds each second's worst lag. LIMIT is the seconds after which the bench is stopped.
+usual99 is the median of the seconds' p99. With --where, a line for each of Tidemark's phases follows. Its cores are computing/kernel/sending/on disk/idle/stolen.
+TIMELINE=1 adds each second's worst lag. LIMIT is the seconds after which the bench is stopped.
 """
 import json
 import os
@@ -41,6 +42,18 @@ def drain(phase: Report) -> str:
             f" start {phase['start_seconds']:.1f} {cores(phase)}")
 
 
+def where(found: Report) -> str:
+    machine, writers = found["machine"], found["writers"]
+    parts = ["/".join(f"{machine[state]:.1f}" for state in ("computing", "kernel", "sending", "on_disk", "idle", "stolen")),
+             f"{machine['disk_mb_per_second']:.0f}MB {machine['disk_busy']:.0%}"]
+    parts += [f"{stage[:3]} {age['p50_ms']:.1f}/{age['p99_ms']:.0f}" for stage, age in found.get("ages", {}).items()]
+    parts += [f"{stage[:3]} {at['half']:.1f}/{at['most']:.1f}/{at['last']:.1f}" for stage, at in found.get("finishes", {}).items()]
+    parts.append(f"{writers['processes']}w " + "/".join(f"{share:.0%}" for share in writers["busy"]))
+    parts += [f"{event[:14]} {count:.1f}" for event, count in list(writers["waits"].items())[:5] if count >= 0.1]
+    parts += [f"{thread[thread.index('('):]}{share:.0%}" for thread, share in list(found.get("threads", {}).items())[:2]]
+    return " ".join(parts)
+
+
 def describe(result: Report) -> str:
     parts = [f"bad {result['violations']}/{result['reads_checked']} ref {result['reads_refused']}"]
     if result.get("lag"):
@@ -60,6 +73,9 @@ def main(label: str, options: list[str]) -> None:
     report = json.loads(last)
     for name, result in report["results"].items():
         print(label, name[:4], "seed", report["setup"]["seed"], describe(result))
+        if name == "tidemark":
+            for phase, found in result.get("where", {}).items():
+                print(f" {phase}:", where(found))
         if os.environ.get("TIMELINE") and name == "tidemark" and result.get("lag"):
             print(*(round(second["max_ms"]) for second in result["lag"]["timeline"]))
 
