@@ -107,10 +107,8 @@ public final class ExtensionLibrary {
     for (Path source : sources) {
       Files.copy(source, partial.resolve(source.getFileName()));
     }
-    // The compiler that built those headers' server may not be on this machine.
     String output =
-        Host.run(
-            List.of("make", "-sj4", "-C", partial.toString(), "PG_CONFIG=" + pgConfig, "CC=cc"));
+        Host.run(List.of("make", "-sj4", "-C", partial.toString(), "PG_CONFIG=" + pgConfig));
     if (!Files.exists(partial.resolve(LIBRARY))) {
       throw new IOException("make has failed: " + output);
     }

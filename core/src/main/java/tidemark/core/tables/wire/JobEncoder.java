@@ -82,6 +82,14 @@ public final class JobEncoder {
     return begin('M').copy(old).copy(row).end();
   }
 
+  /** Adds all changes of another job, so that several threads can each encode a part of one. */
+  public JobEncoder append(JobEncoder other) {
+    out.bytes(other.array(), 0, other.size());
+    rows += other.rows;
+    kind = NO_SEGMENT;
+    return this;
+  }
+
   public int rows() {
     return rows;
   }

@@ -18,9 +18,12 @@ CREATE FUNCTION tidemark_data.require_vouched() RETURNS bool
   LANGUAGE c STABLE PARALLEL SAFE AS 'tidemark', 'tidemark_require_vouched';
 
 -- Every replicated table, partitioned ones too. A reader gets 40001 if its snapshot does not see the transaction
--- "changed", or if there is a reason in "closed". The library reads these four columns by their numbers.
+-- "changed", or if there is a reason in "closed". With "asks", tidemark.admit() is called for each query; the row of
+-- relation 0 can say that for all tables. "detached" is the transaction from which a partition is no longer its parent's.
+-- The library reads these columns by their numbers.
 CREATE TABLE tidemark_data.guarded_table (
-  relation regclass PRIMARY KEY, changed xid8, closed text, hint text) USING heap WITH (vacuum_truncate = off);
+  relation regclass PRIMARY KEY, changed xid8, closed text, hint text, asks bool NOT NULL DEFAULT false, detached xid8)
+  USING heap WITH (vacuum_truncate = off);
 
 -- Sessions cache those rows. The trigger tells them not to while a transaction is changing any.
 CREATE FUNCTION tidemark_data.guards_change() RETURNS trigger LANGUAGE c AS 'tidemark', 'tidemark_guards_change';

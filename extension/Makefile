@@ -1,0 +1,30 @@
+# make -C extension PG_CONFIG=/path/to/pg_config install
+
+MODULE_big = tidemark
+OBJS = crew.o guard.o guard_ddl.o job.o join.o rows.o target.o tidemark.o users_code.o values.o wire.o
+EXTRA_CLEAN = compat
+PGFILEDESC = "tidemark - writes and guards a replica's tables"
+
+# No query calls these functions often enough for the JIT to gain from their bitcode.
+override with_llvm = no
+
+PG_CONFIG ?= pg_config
+PGXS := $(shell $(PG_CONFIG) --pgxs)
+ifeq ($(wildcard $(PGXS)),)
+$(error $(PG_CONFIG) leads to no server headers. Install them, as from postgresql-server-dev-18, and set PG_CONFIG)
+endif
+include $(PGXS)
+
+# Some builds, such as conda-forge's, name a compiler that only their build machine had. Its
+# options may be unknown to ours, and its C library had a header that newer ones lack.
+ifeq ($(shell command -v $(firstword $(CC))),)
+CC = cc
+override CFLAGS = -O2 -g -Wall -Wmissing-prototypes -Wpointer-arith -Wdeclaration-after-statement \
+	-fno-strict-aliasing -fwrapv -fstack-protector-strong -fPIC $(COPT)
+override CPPFLAGS += -idirafter compat
+$(OBJS): compat/xlocale.h
+compat/xlocale.h:
+	mkdir -p compat && echo '#include <locale.h>' >$@
+endif
+
+$(OBJS): $(wildcard $(srcdir)/*.h)

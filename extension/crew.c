@@ -1,0 +1,623 @@
+/*
+ * crew.c
+ *	  Starts, wakes and awaits a leader's background workers.
+ *
+ * A session that writes jobs has a crew of its own. Workers are started when a job could use
+ * them, and that job does not wait for them. They leave when they have been idle for a while, or
+ * when their leader does. All crews together leave room for the readers' parallel queries.
+ *
+ * A crew is a lock group. So a worker gets its locks on a table that the leader has just altered,
+ * and does not queue behind a user who waits for the leader.
+ *
+ * The rule that keeps the tables sound: a worker writes only while its leader is inside
+ * run_crew(). One that wrote on under an aborted XID could add an index entry for a row that
+ * vacuum has removed. So if a worker fails, or the leader is cancelled or terminated, the leader
+ * ends all workers and waits until they are gone before its transaction may end. If either is
+ * killed outright, the postmaster resets the whole server.
+ *
+ * A worker's state changes by compare-and-swap:
+ *
+ *	STARTING -> IDLE		the worker has connected
+ *	IDLE -> CALLED			the leader has a job for it
+ *	CALLED -> WORKING		it has woken up
+ *	CALLED -> IDLE			another worker has found no task left, so nobody waits for a late one
+ *	WORKING -> IDLE			it has written its last row
+ *	any -> GONE				it exits. From CALLED or WORKING, that fails the job
+ */
+#include "postgres.h"
+
+#include <signal.h>
+#include <unistd.h>
+
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "fmgr.h"
+#include "mb/pg_wchar.h"
+#include "miscadmin.h"
+#include "pgstat.h"
+#include "port/pg_bitutils.h"
+#include "postmaster/bgworker.h"
+#include "storage/dsm.h"
+#include "storage/ipc.h"
+#include "storage/latch.h"
+#include "storage/proc.h"
+#include "tcop/tcopprot.h"
+#include "utils/combocid.h"
+#include "utils/guc.h"
+#include "utils/memutils.h"
+#include "utils/timestamp.h"
+
+#include "job.h"
+#include "tidemark.h"
+#include "values.h"
+
+#define IDLE_LIMIT_MS 10000
+#define IDLE_WAKEUP_MS 1000
+#define HIRING_INTERVAL_MS 100
+
+/* During a long job the leader flushes the workers' WAL, which leaves less for the commit. */
+#define FLUSH_INTERVAL_MS 8
+#define FLUSH_BYTES (1024 * 1024)
+
+#define MIN_JOB_MEMORY (1024 * 1024)
+#define ERROR_TEXT_BYTES 1024
+
+typedef enum WorkerState
+{
+	WORKER_GONE,
+	WORKER_STARTING,
+	WORKER_IDLE,
+	WORKER_CALLED,
+	WORKER_WORKING
+} WorkerState;
+
+typedef struct Worker
+{
+	pg_atomic_uint32 state;
+	Latch *latch;
+
+	/* What it reports of the current job. */
+	pg_atomic_uint64 wal_end;
+	Size combo_id_bytes;
+	bool has_written;
+} pg_attribute_aligned(PG_CACHE_LINE_SIZE) Worker;
+
+/* The first failure of any worker. */
+typedef struct Failure
+{
+	pg_atomic_flag is_taken;
+	pg_atomic_uint32 is_ready;
+	int code;
+	Oid table;
+	char message[ERROR_TEXT_BYTES];
+	char detail[ERROR_TEXT_BYTES];
+	char hint[ERROR_TEXT_BYTES];
+} Failure;
+
+typedef struct Crew
+{
+	Oid database;
+	PGPROC *leader;
+	int leader_pid;
+	pg_atomic_uint32 is_dismissed;
+
+	/* The job and then the leader's transaction, in memory that is replaced when it is too small.
+	 */
+	dsm_handle job_handle;
+	uint64 job_memories;
+	Size transaction_at;
+
+	pg_atomic_uint32 busy; /* The workers that are CALLED or WORKING, and one for the caller. */
+	Failure failure;
+	Worker workers[MAX_WORKERS];
+} Crew;
+
+static Crew *crew;
+static dsm_segment *crew_memory;
+static dsm_segment *job_memory;
+
+/* In the leader. */
+static BackgroundWorkerHandle *handles[MAX_WORKERS];
+static TimestampTz last_hiring;
+
+static bool
+change_state(Worker *worker, WorkerState from, WorkerState to)
+{
+	uint32 expected = from;
+
+	return pg_atomic_read_u32(&worker->state) == from &&
+		   pg_atomic_compare_exchange_u32(&worker->state, &expected, to);
+}
+
+static int
+count_workers(WorkerState state)
+{
+	int count = 0;
+
+	for (int i = 0; i < MAX_WORKERS; i++)
+		count += pg_atomic_read_u32(&crew->workers[i].state) == state;
+	return count;
+}
+
+/*
+ * For all crews together: what parallel queries and the logical replication launcher leave. With
+ * the default settings that is nothing, so the crews may always take half.
+ */
+static int
+worker_limit(void)
+{
+	return Max(max_worker_processes - max_parallel_workers - 1, max_worker_processes / 2);
+}
+
+static void
+sleep_on_latch(long milliseconds)
+{
+	(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, milliseconds,
+					 PG_WAIT_EXTENSION);
+	ResetLatch(MyLatch);
+	CHECK_FOR_INTERRUPTS();
+}
+
+/* ---------- A worker ---------- */
+
+static void
+copy_error_text(char *to, const char *text)
+{
+	int length = text == NULL ? 0 : pg_mbcliplen(text, (int) strlen(text), ERROR_TEXT_BYTES - 1);
+
+	if (length > 0)
+		memcpy(to, text, length);
+	to[length] = '\0';
+}
+
+static void
+fail_job(const ErrorData *error, Oid table)
+{
+	Failure *failure = &crew->failure;
+
+	if (!pg_atomic_test_set_flag(&failure->is_taken))
+		return;
+	failure->code = error->sqlerrcode;
+	failure->table = table;
+	copy_error_text(failure->message, error->message);
+	copy_error_text(failure->detail, error->detail);
+	copy_error_text(failure->hint, error->hint);
+	pg_atomic_exchange_u32(&failure->is_ready, true);
+	SetLatch(&crew->leader->procLatch);
+}
+
+static void
+worker_exits(dsm_segment *unused, Datum number)
+{
+	uint32 state = pg_atomic_exchange_u32(&crew->workers[DatumGetInt32(number)].state, WORKER_GONE);
+	ErrorData error = {.sqlerrcode = ERRCODE_ADMIN_SHUTDOWN,
+					   .message = "a worker of Tidemark was terminated",
+					   .hint = "Write the transaction again."};
+
+	pg_atomic_fetch_sub_u32(&server_state->workers, 1);
+	if (state == WORKER_CALLED || state == WORKER_WORKING)
+		fail_job(&error, InvalidOid);
+}
+
+static char *
+attach_job(void)
+{
+	static uint64 attached;
+
+	if (attached != crew->job_memories)
+	{
+		if (job_memory != NULL)
+			dsm_detach(job_memory);
+		job_memory = dsm_attach(crew->job_handle);
+		if (job_memory == NULL)
+			elog(ERROR, "could not attach to the memory of a job");
+		dsm_pin_mapping(job_memory);
+		attached = crew->job_memories;
+	}
+	return dsm_segment_address(job_memory);
+}
+
+static void
+work(Worker *me)
+{
+	char *memory = attach_job();
+	int finished = 1;
+
+	pgstat_report_activity(STATE_RUNNING, "writing a job");
+	join_transaction(memory + crew->transaction_at);
+	XactLastRecEnd = InvalidXLogRecPtr;
+	while (write_next_task((Job *) memory))
+	{
+		me->has_written = true;
+		pg_atomic_write_u64(&me->wal_end, XactLastRecEnd);
+	}
+	me->combo_id_bytes = EstimateComboCIDStateSpace();
+
+	for (int i = 0; i < MAX_WORKERS; i++)
+		finished += change_state(&crew->workers[i], WORKER_CALLED, WORKER_IDLE);
+	change_state(me, WORKER_WORKING, WORKER_IDLE);
+	if (pg_atomic_sub_fetch_u32(&crew->busy, finished) == 0)
+		SetLatch(&crew->leader->procLatch);
+
+	/* The leader flushes that WAL. The abort would wake the WAL writer to compete with it. */
+	XactLastRecEnd = InvalidXLogRecPtr;
+	leave_transaction();
+	pgstat_report_activity(STATE_IDLE, NULL);
+}
+
+static void
+serve(Worker *me)
+{
+	TimestampTz last_work = GetCurrentTimestamp();
+
+	while (!pg_atomic_read_u32(&crew->is_dismissed))
+	{
+		if (change_state(me, WORKER_CALLED, WORKER_WORKING))
+		{
+			work(me);
+			last_work = GetCurrentTimestamp();
+			continue;
+		}
+		if (TimestampDifferenceExceeds(last_work, GetCurrentTimestamp(), IDLE_LIMIT_MS) &&
+			change_state(me, WORKER_IDLE, WORKER_GONE))
+			return;
+		pgstat_report_stat(false);
+		sleep_on_latch(IDLE_WAKEUP_MS);
+	}
+}
+
+/* It connects as no role, and acts as the owner of each table that it writes. */
+static void
+connect_worker(void)
+{
+	BackgroundWorkerInitializeConnectionByOid(crew->database, InvalidOid,
+											  BGWORKER_BYPASS_ALLOWCONN);
+	fix_text_format_for_good();
+#if PG_VERSION_NUM >= 170000
+	SetConfigOption("transaction_timeout", "0", PGC_SUSET, PGC_S_OVERRIDE);
+#endif
+}
+
+extern PGDLLEXPORT void tidemark_worker_main(Datum handle);
+
+void
+tidemark_worker_main(Datum handle)
+{
+	int number = (unsigned char) MyBgworkerEntry->bgw_extra[0];
+	Worker *me;
+	uint32 workers;
+
+	pqsignal(SIGTERM, die);
+	BackgroundWorkerUnblockSignals();
+
+	crew_memory = dsm_attach(DatumGetUInt32(handle));
+	if (crew_memory == NULL)
+		return;
+	crew = dsm_segment_address(crew_memory);
+	me = &crew->workers[number];
+	on_dsm_detach(crew_memory, worker_exits, Int32GetDatum(number));
+	workers = pg_atomic_add_fetch_u32(&server_state->workers, 1);
+	if (workers > (uint32) worker_limit() || !BecomeLockGroupMember(crew->leader, crew->leader_pid))
+		return;
+
+	connect_worker();
+	me->latch = MyLatch;
+	change_state(me, WORKER_STARTING, WORKER_IDLE);
+	SetLatch(&crew->leader->procLatch);
+
+	PG_TRY();
+	{
+		serve(me);
+	}
+	PG_CATCH();
+	{
+		/* The leader reports the error. Exiting releases all that this process holds. */
+		HOLD_INTERRUPTS();
+		MemoryContextSwitchTo(TopMemoryContext);
+		if (pg_atomic_read_u32(&me->state) == WORKER_WORKING)
+			fail_job(CopyErrorData(), table_in_errors());
+		else
+			EmitErrorReport();
+		FlushErrorState();
+	}
+	PG_END_TRY();
+}
+
+/* ---------- The leader ---------- */
+
+static void
+leader_exits(dsm_segment *unused, Datum nothing)
+{
+	pg_atomic_exchange_u32(&crew->is_dismissed, true);
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		if (pg_atomic_read_u32(&crew->workers[i].state) == WORKER_IDLE)
+			SetLatch(crew->workers[i].latch);
+	}
+	crew = NULL;
+}
+
+static void
+form_crew(void)
+{
+	BecomeLockGroupLeader();
+	crew_memory = dsm_create(sizeof(Crew), 0);
+	dsm_pin_mapping(crew_memory);
+	crew = memset(dsm_segment_address(crew_memory), 0, sizeof(Crew));
+	crew->database = MyDatabaseId;
+	crew->leader = MyProc;
+	crew->leader_pid = MyProcPid;
+	pg_atomic_init_u32(&crew->is_dismissed, false);
+	pg_atomic_init_u32(&crew->busy, 0);
+	pg_atomic_init_flag(&crew->failure.is_taken);
+	pg_atomic_init_u32(&crew->failure.is_ready, false);
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		pg_atomic_init_u32(&crew->workers[i].state, WORKER_GONE);
+		pg_atomic_init_u64(&crew->workers[i].wal_end, InvalidXLogRecPtr);
+	}
+	on_dsm_detach(crew_memory, leader_exits, (Datum) 0);
+}
+
+/* Ends all workers, and waits for them. It cannot be interrupted, however long one is stuck. */
+static void
+dismiss_crew(void)
+{
+	HOLD_INTERRUPTS();
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		if (handles[i] != NULL)
+			TerminateBackgroundWorker(handles[i]);
+	}
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		if (handles[i] == NULL)
+			continue;
+		/* Without a postmaster the server is going down, and the XID must not end before that. */
+		if (WaitForBackgroundWorkerShutdown(handles[i]) == BGWH_POSTMASTER_DIED)
+			_exit(2);
+		pfree(handles[i]);
+		handles[i] = NULL;
+	}
+	if (job_memory != NULL)
+		dsm_detach(job_memory);
+	job_memory = NULL;
+	dsm_detach(crew_memory);
+	last_hiring = 0;
+	RESUME_INTERRUPTS();
+}
+
+/* Frees the places of the workers that have exited, or never came to start. */
+static void
+reap_workers(void)
+{
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		pid_t pid;
+
+		if (handles[i] != NULL && GetBackgroundWorkerPid(handles[i], &pid) == BGWH_STOPPED)
+		{
+			pfree(handles[i]);
+			handles[i] = NULL;
+			pg_atomic_write_u32(&crew->workers[i].state, WORKER_GONE);
+		}
+	}
+}
+
+static bool
+start_worker(int number)
+{
+	BackgroundWorker worker = {.bgw_type = "tidemark worker",
+							   .bgw_flags =
+								   BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+							   .bgw_start_time = BgWorkerStart_RecoveryFinished,
+							   .bgw_restart_time = BGW_NEVER_RESTART,
+							   .bgw_library_name = "tidemark",
+							   .bgw_function_name = "tidemark_worker_main",
+							   .bgw_main_arg = UInt32GetDatum(dsm_segment_handle(crew_memory)),
+							   .bgw_extra = {(char) number},
+							   .bgw_notify_pid = MyProcPid};
+	MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
+	bool exit_on_any_error = ExitOnAnyError;
+
+	snprintf(worker.bgw_name, BGW_MAXLEN, "tidemark worker for PID %d", MyProcPid);
+	pg_atomic_write_u32(&crew->workers[number].state, WORKER_STARTING);
+
+	/* The handle is allocated last. A worker without one could not be awaited. */
+	ExitOnAnyError = true;
+	if (!RegisterDynamicBackgroundWorker(&worker, &handles[number]))
+		pg_atomic_write_u32(&crew->workers[number].state, WORKER_GONE);
+	ExitOnAnyError = exit_on_any_error;
+	MemoryContextSwitchTo(caller);
+	return handles[number] != NULL;
+}
+
+static void
+start_workers(int wanted)
+{
+	int starting;
+	int room;
+	int missing;
+
+	reap_workers();
+	starting = count_workers(WORKER_STARTING);
+	room = worker_limit() - (int) pg_atomic_read_u32(&server_state->workers) - starting;
+	missing = Min(room, wanted - starting - count_workers(WORKER_IDLE));
+	for (int i = 0; i < MAX_WORKERS && missing > 0; i++)
+	{
+		if (handles[i] == NULL)
+			missing = start_worker(i) ? missing - 1 : 0;
+	}
+}
+
+/* Returns how many workers are ready, up to that many, and starts more for later jobs. */
+int
+muster_crew(int wanted)
+{
+	int idle;
+
+	if (crew == NULL)
+		form_crew();
+	idle = count_workers(WORKER_IDLE);
+	if (idle < wanted &&
+		TimestampDifferenceExceeds(last_hiring, GetCurrentTimestamp(), HIRING_INTERVAL_MS))
+	{
+		last_hiring = GetCurrentTimestamp();
+		start_workers(wanted);
+	}
+	return Min(idle, wanted);
+}
+
+/*
+ * hire(workers int4) returns int4
+ *
+ * Starts as many of them as the server has room for, and waits until they are ready.
+ */
+PG_FUNCTION_INFO_V1(tidemark_hire);
+Datum
+tidemark_hire(PG_FUNCTION_ARGS)
+{
+	require_writer("hire()");
+	if (crew == NULL)
+		form_crew();
+	start_workers(Min(Max(PG_GETARG_INT32(0), 0), MAX_WORKERS));
+	while (count_workers(WORKER_STARTING) > 0)
+	{
+		sleep_on_latch(HIRING_INTERVAL_MS);
+		reap_workers();
+	}
+	PG_RETURN_INT32(count_workers(WORKER_IDLE));
+}
+
+/* Returns shared memory for the next job, and puts the leader's transaction behind it. */
+Job *
+allocate_job(Size size)
+{
+	Size needed;
+
+	prepare_to_share_transaction();
+	needed = add_size(size, shared_transaction_size());
+	if (job_memory == NULL || dsm_segment_map_length(job_memory) < needed)
+	{
+		if (job_memory != NULL)
+			dsm_detach(job_memory);
+		job_memory = NULL;
+		job_memory = dsm_create(Max(MIN_JOB_MEMORY, add_size(needed, needed / 2)), 0);
+		dsm_pin_mapping(job_memory);
+		crew->job_handle = dsm_segment_handle(job_memory);
+		crew->job_memories++;
+	}
+	crew->transaction_at = size;
+	share_transaction((char *) dsm_segment_address(job_memory) + size);
+	return dsm_segment_address(job_memory);
+}
+
+static XLogRecPtr
+workers_wal_end(void)
+{
+	XLogRecPtr end = InvalidXLogRecPtr;
+
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		XLogRecPtr each = pg_atomic_read_u64(&crew->workers[i].wal_end);
+
+		end = Max(end, each);
+	}
+	return end;
+}
+
+/* Wakes the same workers each time, whose caches are warm. Returns how many it has called. */
+static int
+call_workers(int wanted)
+{
+	int called = 0;
+
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		crew->workers[i].has_written = false;
+		crew->workers[i].combo_id_bytes = 0;
+	}
+
+	/* The caller counts as busy, so that a quick worker does not find the job finished. */
+	pg_atomic_write_u32(&crew->busy, 1);
+	for (int i = 0; i < MAX_WORKERS && called < wanted; i++)
+	{
+		Worker *worker = &crew->workers[i];
+
+		pg_atomic_fetch_add_u32(&crew->busy, 1);
+		if (change_state(worker, WORKER_IDLE, WORKER_CALLED))
+		{
+			SetLatch(worker->latch);
+			called++;
+		}
+		else
+			pg_atomic_fetch_sub_u32(&crew->busy, 1);
+	}
+	pg_atomic_fetch_sub_u32(&crew->busy, 1);
+	return called;
+}
+
+static void
+report_failure(const Failure *failure)
+{
+	pg_read_barrier();
+	name_table_in_errors(failure->table);
+	ereport(ERROR, errcode(failure->code), errmsg_internal("%s", failure->message),
+			failure->detail[0] != '\0' ? errdetail_internal("%s", failure->detail) : 0,
+			failure->hint[0] != '\0' ? errhint("%s", failure->hint) : 0);
+}
+
+/* A worker that fails stays counted as busy. */
+static void
+await_workers(void)
+{
+	while (pg_atomic_read_u32(&crew->busy) > 0)
+	{
+		if (pg_atomic_read_u32(&crew->failure.is_ready))
+			report_failure(&crew->failure);
+		if (workers_wal_end() > GetFlushRecPtr(NULL) + FLUSH_BYTES)
+		{
+			/* Waiting for the disk may swallow a wake-up, so look again before sleeping. */
+			XLogFlush(workers_wal_end());
+			CHECK_FOR_INTERRUPTS();
+		}
+		else
+			sleep_on_latch(FLUSH_INTERVAL_MS);
+	}
+	pg_read_barrier();
+}
+
+static void
+abandon_job(int code, Datum nothing)
+{
+	dismiss_crew();
+
+	/* After a rollback to a savepoint, the leader can still meet the rows of this job. */
+	pad_combo_ids(SIZE_MAX);
+}
+
+/* Has workers write the job of allocate_job(). Returns how many did, or 0 if all have left. */
+int
+run_crew(int workers)
+{
+	Size combo_id_bytes = 0;
+	int writers = 0;
+
+	PG_ENSURE_ERROR_CLEANUP(abandon_job, (Datum) 0);
+	{
+		if (call_workers(workers) > 0)
+			await_workers();
+	}
+	PG_END_ENSURE_ERROR_CLEANUP(abandon_job, (Datum) 0);
+
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		combo_id_bytes = Max(combo_id_bytes, crew->workers[i].combo_id_bytes);
+		writers += crew->workers[i].has_written;
+	}
+	pad_combo_ids(combo_id_bytes);
+
+	/* A commit waits for the disk only if its own process seems to have written WAL. */
+	XactLastRecEnd = Max(XactLastRecEnd, workers_wal_end());
+	return writers;
+}

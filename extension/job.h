@@ -1,0 +1,69 @@
+/*
+ * job.h
+ *	  A job as its writers see it. See job.c.
+ */
+#ifndef TIDEMARK_JOB_H
+#define TIDEMARK_JOB_H
+
+#include "port/atomics.h"
+#include "storage/itemptr.h"
+
+#include "wire.h"
+
+#define MAX_WORKERS 64
+
+/* Some segments of one table, which one process writes in their order. */
+typedef struct Task
+{
+	uint32 first_segment;
+	uint32 segments;
+	uint64 weight;
+
+	/* The rest is for a table that has several tasks. */
+	bool is_shared;
+	bool deletes;
+	uint32 shared_table; /* Its number among those tables. */
+} Task;
+
+/* It has no pointers, since the workers map it elsewhere. Its parts follow it. */
+typedef struct Job
+{
+	Size size;
+	uint32 tasks;
+	uint32 claim_mask; /* The number of claims, less one. */
+	pg_atomic_uint32 next_task;
+
+	Size tasks_at;
+	Size segments_at;
+	Size deleting_at; /* For each shared table, the tasks of deletes that have not finished. */
+	Size claims_at;	  /* A hash set of the rows of shared tables that a worker has taken. */
+	Size bytes_at;
+} Job;
+
+#define JobPart(job, type, part) ((type *) ((char *) (job) + (job)->part))
+
+/* job.c */
+extern bool write_next_task(Job *job);
+extern bool claim_row(Job *job, const Task *task, ItemPointer row);
+extern void name_table_in_errors(Oid table);
+extern Oid table_in_errors(void);
+extern void require_well_formed(const char *flaw);
+
+/* rows.c */
+extern void write_segments(const char *bytes, const Segment *segments, uint32 count, Job *job,
+						   const Task *shared_task);
+
+/* crew.c */
+extern int muster_crew(int wanted);
+extern Job *allocate_job(Size size);
+extern int run_crew(int workers);
+
+/* join.c */
+extern void prepare_to_share_transaction(void);
+extern Size shared_transaction_size(void);
+extern void share_transaction(char *space);
+extern void join_transaction(const char *space);
+extern void leave_transaction(void);
+extern void pad_combo_ids(Size longest);
+
+#endif
