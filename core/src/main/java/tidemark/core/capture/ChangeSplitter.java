@@ -48,13 +48,20 @@ final class ChangeSplitter {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void splitRows(WalEvent.Rows rows, Transaction into) {
-    if (rows.router() == schema.routerOf(into) && into.dropped().isEmpty()) {
+    if (areSplitRightly(rows, schema.routerOf(into), into.dropped())) {
       into.held().addAll(rows.changes());
     } else {
-      rows.unpack().forEach(row -> splitRow(row, row, into));
+      rows.origin().rows().forEach(row -> splitRow(row, row, into));
     }
+  }
+
+  /** A later router has the same route objects for the tables that have not changed. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean areSplitRightly(WalEvent.Rows rows, Router router, DroppedRows dropped) {
+    return (rows.router() == router && dropped.isEmpty())
+        || rows.origin().allTables(table -> !dropped.contains(table)
+            && router.route(table).orElse(null) == rows.router().route(table).orElseThrow());
   }
 
   /**

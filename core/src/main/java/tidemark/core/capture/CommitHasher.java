@@ -24,13 +24,9 @@ final class CommitHasher {
    */
   long observe(WalEvent event) {
     if (event instanceof WalEvent.Rows rows) {
-      long sum = 0;
-      for (WalEvent.Row row : rows.unpack()) {
-        sum += hash(row);
-      }
-      add(rows.context(), sum);
+      add(rows.context(), rows.hash());
     } else if (event instanceof WalEvent.Row row) {
-      add(row.context(), hash(row));
+      add(row.context(), hash(row, checksum));
     } else if (event instanceof WalEvent.Commit commit) {
       SavepointSums sums = open.remove(commit.xid());
       long total = sums == null ? 0 : sums.total();
@@ -63,7 +59,8 @@ final class CommitHasher {
     }
   }
 
-  private long hash(WalEvent.Row row) {
+  /** What a row adds to its commit's hash. {@code checksum} is only a tool. */
+static long hash(WalEvent.Row row, CRC32C checksum) {
     checksum.reset();
     row.row().addTo(checksum);
     long kind = row instanceof WalEvent.Insert ? 'I' : 'D';

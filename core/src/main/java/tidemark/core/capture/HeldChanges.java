@@ -12,7 +12,7 @@ import tidemark.core.log.SplitChanges;
  * Changes of one transaction that have not been sent. Each is encoded as it comes, while it is in
  * the processor's cache, and then costs the garbage collector one object at most.
  */
-final class HeldChanges {
+final class HeldChanges implements RowSplitter.Output {
   private static final int FIRST_BUFFER_BYTES = 512;
 
   /** Buffers double up to this size, unless a change is larger. */
@@ -43,7 +43,8 @@ final class HeldChanges {
 
   private int counted;
 
-  void add(int channel, Change change) {
+  @Override
+public void add(int channel, Change change) {
     int needed = HEADER_BYTES + change.row().sizeBytes();
     if (buffer == null) {
       buffer = new ByteWriter(Math.max(needed, FIRST_BUFFER_BYTES));
@@ -68,14 +69,7 @@ final class HeldChanges {
     heapBytes += more.heapBytes();
   }
 
-  int size() {
-    return size;
-  }
-
-  /** Removes what has been added since it had that {@link #size}. */
-  void truncate(int earlierSize) {
-    size = earlierSize;
-  }
+  
 
   private void reserve(int more) {
     if (spans.length - size < more) {
@@ -128,17 +122,7 @@ final class HeldChanges {
     }
   }
 
-  /** Removes all changes, which must be of one savepoint. Their buffer is used again. */
-  SplitChanges takeSplit() {
-    sort();
-    SplitChanges split = new SplitChanges(spans, size);
-    size = 0;
-    heapBytes = 0;
-    if (buffer != null) {
-      buffer.clear();
-    }
-    return split;
-  }
+  
 
   private int endOfChannel(int from) {
     int to = from + 1;

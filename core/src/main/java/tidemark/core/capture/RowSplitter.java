@@ -19,7 +19,10 @@ final class RowSplitter {
   private static final Optional<ClosureReason.Cause> MISFIT =
       Optional.of(ClosureReason.Cause.UNSEEN_DDL);
 
-  private RowSplitter() {}
+  /** Takes each change with its channel. */
+interface Output { void add(int channel, Change change); }
+
+private RowSplitter() {}
 
   /**
    * Returns why the row has to be dropped, if it has.
@@ -27,7 +30,7 @@ final class RowSplitter {
    * @param event the row itself, or a fragment that goes ahead of it
    */
   static Optional<ClosureReason.Cause> split(
-      WalEvent.Row row, WalEvent.Content event, Router router, HeldChanges into) {
+      WalEvent.Row row, WalEvent.Content event, Router router, Output into) {
     Router.Route route = router.route(row.table()).orElse(null);
     if (route == null || !hasColumns(row, route.table().columns().size())) {
       return MISFIT;
@@ -55,7 +58,7 @@ final class RowSplitter {
    * Old values are needed only to find a row in a keyless table. Other fragments go to the channel
    * of the new row.
    */
-  private static void addFragment(WalEvent.Ahead ahead, Router.Route route, HeldChanges into) {
+  private static void addFragment(WalEvent.Ahead ahead, Router.Route route, Output into) {
     Tuple row = ahead.of().row();
     if (hasKey(route.table(), row) && (!ahead.old() || route.table().isKeyless())) {
       into.add(
@@ -67,7 +70,7 @@ final class RowSplitter {
   }
 
   /** This and the following return whether the row fits its table. */
-  private static boolean change(WalEvent.Row event, Router.Route route, HeldChanges into) {
+  private static boolean change(WalEvent.Row event, Router.Route route, Output into) {
     if (event instanceof WalEvent.Update update && update.before().isPresent()) {
       return replace(update, update.before().get(), route, into);
     }
@@ -88,7 +91,7 @@ final class RowSplitter {
    * keyless table that is every update that changes anything.
    */
   private static boolean replace(
-      WalEvent.Update update, Tuple before, Router.Route route, HeldChanges into) {
+      WalEvent.Update update, Tuple before, Router.Route route, Output into) {
     Table table = route.table();
     Tuple after = update.row().filledFrom(before);
     if (table.isKeyless() && before.hasUnchangedToast()) {
@@ -116,7 +119,7 @@ final class RowSplitter {
       long handover,
       Tuple row,
       Router.Route route,
-      HeldChanges into) {
+      Output into) {
     if (!hasKey(route.table(), row)) {
       return false;
     }

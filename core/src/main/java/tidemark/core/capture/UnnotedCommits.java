@@ -19,8 +19,7 @@ public final class UnnotedCommits {
   /** The digests in frames that the note has yet to pass. */
   private final Deque<CommitDigest> issued = new ArrayDeque<>();
 
-  /** The last event, if it is of this kind; otherwise null. A backlog's rows need no hash. */
-  private WalEvent.Rows unhashed;
+  
 
   private Lsn lastNoted;
   private volatile Lsn note = Lsn.ZERO;
@@ -38,23 +37,13 @@ public final class UnnotedCommits {
     if (note.covers(Lsn.MAX)) {
       return;
     }
-    WalEvent.Rows last = unhashed;
-    unhashed = event instanceof WalEvent.Rows rows ? rows : null;
-    boolean isNoted = last != null && isNotedCommitOf(last, event);
-    if (last != null && !isNoted) {
-      hasher.observe(last);
-    }
-    long hash = unhashed == null ? hasher.observe(event) : 0;
-    if (hash != 0 || isNoted) {
+    long hash = hasher.observe(event);
+if (hash != 0) {
       add(new Hashed(((WalEvent.Commit) event).commit().lsn(), hash));
     }
   }
 
-  private boolean isNotedCommitOf(WalEvent.Rows rows, WalEvent next) {
-    return next instanceof WalEvent.Commit commit
-        && commit.xid() == rows.context().xid()
-        && note.covers(commit.commit().lsn());
-  }
+  
 
   private synchronized void add(Hashed next) {
     if (!note.max(lastNoted).covers(next.commit())) {

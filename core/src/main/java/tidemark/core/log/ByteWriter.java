@@ -1,5 +1,8 @@
 package tidemark.core.log;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -9,6 +12,9 @@ import java.util.zip.CRC32C;
 
 /** A growing buffer of big-endian values. */
 public final class ByteWriter {
+  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[] bytes;
   private int size;
 
@@ -46,17 +52,15 @@ public final class ByteWriter {
 
   /** Overwrites four bytes, for a length that is known only after what it measures. */
   public ByteWriter int32At(int index, int value) {
-    bytes[index] = (byte) (value >>> 24);
-    bytes[index + 1] = (byte) (value >>> 16);
-    bytes[index + 2] = (byte) (value >>> 8);
-    bytes[index + 3] = (byte) value;
+    INT.set(bytes, index, value);
     return this;
   }
 
   public ByteWriter int64(long value) {
     reserve(8);
-    size += 8;
-    return int32At(size - 8, (int) (value >>> 32)).int32At(size - 4, (int) value);
+    LONG.set(bytes, size, value);
+size += 8;
+return this;
   }
 
   /** Seven bits to a byte, lowest first: for numbers that are usually small. */
@@ -146,9 +150,10 @@ public final class ByteWriter {
     return bytes;
   }
 
-  public void clear() {
-    size = 0;
-  }
+  public void clear() { size = 0; }
+
+/** Forgets what has been written since it had that size. */
+public void truncate(int earlierSize) { size = earlierSize; }
 
   public byte[] toArray() {
     return slice(0, size);

@@ -97,7 +97,7 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
 
   public void writeTo(ByteWriter out) {
     row.writeTo(
-        out.int8(KINDS.indexOf(kind))
+        out.int8(kind.ordinal())
             .varint(Integer.toUnsignedLong(table))
             .varint(savepoint)
             .varint(operand));

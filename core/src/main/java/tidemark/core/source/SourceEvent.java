@@ -15,7 +15,7 @@ public record SourceEvent(WalEvent event, Lsn at) {
   /** The size of its rows, or of its text. */
   public long sizeBytes() {
     if (event instanceof WalEvent.Rows rows) {
-      return rows.packed().length;
+      return rows.sizeBytes();
     } else if (event instanceof WalEvent.Row row) {
       return row.sizeBytes();
     }

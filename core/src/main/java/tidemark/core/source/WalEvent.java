@@ -1,5 +1,6 @@
 package tidemark.core.source;
 
+import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
@@ -38,14 +39,20 @@ public sealed interface WalEvent {
    * Stands for consecutive rows, which another thread has split already. If they turn out to need
    * another router, capture splits them again.
    *
-   * @param packed see {@link PackedRows}
    * @param changes what {@code router} makes of them
+   * @param sizeBytes the size of their values
+   * @param hash what they add to their commit's hash
    */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Rows(Context context, byte[] packed, Router router, SplitChanges changes)
+  record Rows(Context context, Router router, SplitChanges changes, int sizeBytes, long hash, Origin origin)
       implements Content {
-    public List<Row> unpack() {
-      return PackedRows.unpack(context, packed);
+    /** Has the rows one by one. That is slow and seldom needed. For any thread. */
+    public interface Origin {
+      List<Row> rows();
+
+      /** Whether the table of every row passes the test. This needs no printing. */
+      default boolean allTables(IntPredicate test) {
+        return rows().stream().mapToInt(Row::table).allMatch(test);
+      }
     }
   }
 
@@ -159,7 +166,11 @@ public sealed interface WalEvent {
     }
 
     public Commit(int xid, TimedLsn commit) {
-      this(xid, commit, CatalogWrites.UNKNOWN);
+      this(xid, commit, CatalogWrites.UNKNOWN); }
+
+    /** Whether it has written to no catalog and has its own time, so that its ID and LSN say all. */
+    public boolean isOrdinary() {
+      return catalogWrites == CatalogWrites.NONE && altered.isEmpty() && ownMicros == commit.micros();
     }
   }
 

@@ -26,8 +26,8 @@ sealed interface Change {
   /**
    * A change to one row, whose tuples are as a heap record has them.
    *
-   * @param before null unless the record has the old row, or its key
-   * @param after null for a delete
+   * @param bytes has the old row or its key in {@code [from, split)}, and the new row in {@code
+   *     [split, to)}, as far as the kind has them
    * @param toastBytes the size of {@code toast}, or zero if another row that shares it counts that
    */
   record Row(
@@ -35,47 +35,38 @@ sealed interface Change {
       int xid,
       long at,
       TableLayout table,
-      byte[] before,
-      byte[] after,
+      byte[] bytes, int from, int split, int to,
       ToastValues toast,
       int toastBytes)
       implements Change {
     enum Kind {
       INSERT,
       UPDATE,
-      DELETE
-    }
+/** An update whose record has the old row, or its key. */
+UPDATE_WITH_OLD_ROW, DELETE }
 
     @Override
     public long heapBytes() {
-      return (long) OVERHEAD_BYTES
-          + (before == null ? 0 : before.length)
-          + (after == null ? 0 : after.length)
-          + toastBytes;
+      return (long) OVERHEAD_BYTES + (to - from) + toastBytes;
     }
 
     @Override
     public SourceEvent print(WalEvent.Context context, RowPrinter printer) {
       Lsn lsn = new Lsn(at);
-      Optional<Tuple> old =
-          before == null
-              ? Optional.empty()
-              : Optional.of(printer.old(table, before, 0, before.length));
       WalEvent event =
           switch (kind) {
-            case INSERT ->
-                new WalEvent.Insert(
-                    context, table.oid(), printer.inserted(table, after, 0, after.length, toast));
-            case UPDATE ->
-                new WalEvent.Update(
-                    context,
-                    table.oid(),
-                    lsn,
-                    old,
-                    printer.updated(table, after, 0, after.length, toast));
-            case DELETE -> new WalEvent.Delete(context, table.oid(), old.orElseThrow());
+            case INSERT -> new WalEvent.Insert(context, table.oid(), printer.inserted(table, bytes, split, to - split, toast));
+            case UPDATE, UPDATE_WITH_OLD_ROW ->
+                new WalEvent.Update(context, table.oid(), lsn,
+                    kind == Kind.UPDATE ? Optional.empty() : Optional.of(old(printer)),
+                    printer.updated(table, bytes, split, to - split, toast));
+            case DELETE -> new WalEvent.Delete(context, table.oid(), old(printer));
           };
       return new SourceEvent(event, lsn);
+    }
+
+    private Tuple old(RowPrinter printer) {
+      return printer.old(table, bytes, from, split - from);
     }
   }
 

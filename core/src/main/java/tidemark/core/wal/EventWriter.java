@@ -21,41 +21,28 @@ final class EventWriter {
   /** Dropped tables stay among the described ones, so all are forgotten at this number. */
   private static final int MAX_DESCRIBED = 20_000;
 
-  private record Unprinted(WalEvent.Context context, Change change) implements PendingEvent {
-    @Override
-    public SourceEvent print(RowPrinter printer) {
-      return change.print(context, printer);
-    }
+  private static final int BATCH_BYTES = 128 << 10;
 
-    @Override
-    public long heapBytes() {
-      return change.heapBytes();
-    }
-  }
-
-  private final Deque<PendingEvent> queue = new ArrayDeque<>();
+  private final Deque<StoredEvents> batches = new ArrayDeque<>();
+  private final StoredEvents.Builder filling = new StoredEvents.Builder();
 
   /** By OID, the tables as they were last described in a committed transaction. */
   private final Map<Integer, TableLayout> described = new HashMap<>();
 
-  private long lastCommitPolled;
+  /** The oldest batch that has ended; null if there is none. */
+  StoredEvents poll() {
+    return batches.poll();
+  }
 
-  /** Null if the queue is empty. */
-  PendingEvent poll() {
-    PendingEvent next = queue.poll();
-    if (next instanceof PendingEvent.Ready ready
-        && ready.event() instanceof WalEvent.Commit commit) {
-      lastCommitPolled = commit.commit().lsn().bits();
+  boolean hasBatch() {
+    return !batches.isEmpty();
+  }
+
+  /** Ends the batch that is being filled, unless that is empty. */
+  void endBatch() {
+    if (filling.heapBytes() > 0) {
+      batches.add(filling.finish());
     }
-    return next;
-  }
-
-  long lastCommitPolled() {
-    return lastCommitPolled;
-  }
-
-  boolean isEmpty() {
-    return queue.isEmpty();
   }
 
   void commit(OpenTransaction transaction, TransactionEnd commit, List<AlteredObject> altered) {
@@ -110,11 +97,13 @@ final class EventWriter {
       // A description can close a table, and both decoders must do that at the same commit.
       truncate.tables().forEach(table -> describe(table, context, known));
     }
-    enqueue(new Unprinted(context, change));
+    filling.add(context, change);
+endIfFull();
   }
 
   void send(WalEvent event) {
-    enqueue(new PendingEvent.Ready(event));
+    filling.add(event);
+endIfFull();
   }
 
   @SuppressWarnings("ReferenceEquality") // A layout is the same object until its table changes.
@@ -134,7 +123,5 @@ final class EventWriter {
     send(new WalEvent.Relation(context, table.oid(), table.qualifiedName(), attributes));
   }
 
-  private void enqueue(PendingEvent event) {
-    queue.add(event);
-  }
+  private void endIfFull() { if (filling.heapBytes() >= BATCH_BYTES) { endBatch(); } }
 }

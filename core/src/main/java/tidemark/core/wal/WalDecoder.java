@@ -20,7 +20,7 @@ import tidemark.core.wal.tuple.UndecodableWalException;
  * protocol version 2, with streaming and logical messages. For one thread only.
  *
  * <p>The caller alternates between {@link #feed} and calling {@link #poll} until that returns null.
- * At any doubt, {@code poll} throws before the commit in question, and a walsender can go on from
+ * One that has other threads print the rows uses {@link #decodeBatch} instead. At any doubt, {@code poll} throws before the commit in question, and a walsender can go on from
  * {@link #decodedUpTo}. Transactions that were being streamed are then void, as after any restart.
  *
  * <p>Each row is decoded by the catalogs as its transaction saw them then; see {@link
@@ -58,6 +58,10 @@ public final class WalDecoder {
   private final int database;
   private final long deliverAfter;
   private long decodedUpTo;
+
+/** The batch that {@link #poll} is returning, or null. */
+private StoredEvents.Cursor polled;
+
   private IntPredicate expectedAtStart = xid -> true;
 
   /** The large transactions whose rows were let go, until the WAL is read to the start. */
@@ -143,9 +147,19 @@ public final class WalDecoder {
    * @throws UndecodableWalException at a doubt, and at every later call
    */
   public SourceEvent poll() {
-    PendingEvent next = pollUnprinted();
+    while (undecodable != null || polled == null || !polled.hasNext()) {
+      if ((undecodable != null || !output.hasBatch()) && !decodeRecord()) {
+        return null;
+      }
+      output.endBatch();
+      polled = output.hasBatch() ? output.poll().from(0) : null;
+    }
     try {
-      return next == null ? null : next.print(printer);
+      SourceEvent next = polled.next(printer);
+      if (next.event() instanceof WalEvent.Commit commit) {
+        decodedUpTo = commit.commit().lsn().bits();
+      }
+      return next;
     } catch (UndecodableWalException e) {
       undecodable = e;
       throw e;
@@ -153,37 +167,61 @@ public final class WalDecoder {
   }
 
   /**
-   * As {@link #poll}, for a caller that prints the rows itself, and stops at one that it cannot.
+   * Decodes until {@link #pollBatch} has a full batch, and returns false if that takes more WAL. The
+   * caller prints the rows itself, and has to stop at one that it cannot.
+   *
+   * @throws UndecodableWalException as {@link #poll}. The events so far are still right.
    */
-  public PendingEvent pollUnprinted() {
-    if (undecodable != null) {
-      throw undecodable;
-    }
-    try {
-      while (output.isEmpty()) {
-        if (rereadNeeded != null) {
-          throw rereadNeeded;
-        }
-        decodedUpTo = Math.max(decodedUpTo, reader.recordEnd());
-        if (!reader.advance()) {
-          return null;
-        } else if (letGo.isEmpty() || reader.recordEnd() <= deliverAfter || canStart()) {
-          decode(reader.record());
-        }
+  public boolean decodeBatch() {
+    while (!output.hasBatch()) {
+      if (!decodeRecord()) {
+        return false;
       }
-    } catch (UndecodableWalException e) {
-      undecodable = e;
-      throw e;
     }
+    return true;
+  }
+
+  /** Null if no batch is full, or has been ended. */
+  public StoredEvents pollBatch() {
     return output.poll();
   }
 
+  /** Gives the events so far to {@link #pollBatch}, however few they are. */
+  public void endBatch() {
+    output.endBatch();
+  }
+
+  /** Adds a keepalive at {@link #decodedUpTo} to the events. */
+  public void addKeepalive() {
+    output.send(new WalEvent.Keepalive(decodedUpTo(), WalEvent.CatalogWrites.NONE));
+  }
+
+  private boolean decodeRecord() {
+    if (undecodable != null) {
+      throw undecodable;
+    } else if (rereadNeeded != null) {
+      throw rereadNeeded;
+    }
+    try {
+      decodedUpTo = Math.max(decodedUpTo, reader.recordEnd());
+      if (!reader.advance()) {
+        return false;
+      } else if (letGo.isEmpty() || reader.recordEnd() <= deliverAfter || canStart()) {
+        decode(reader.record());
+      }
+      return true;
+    } catch (UndecodableWalException e) {
+      undecodable = e;
+      throw e;
+    }
+  }
+
   /**
-   * Every commit up to this LSN has been returned by {@link #poll}. After {@code poll} has returned
+   * Every commit up to this LSN has been returned by {@link #poll}, or put in a batch. After {@code poll} has returned
    * null or thrown, no later commit has.
    */
   public Lsn decodedUpTo() {
-    return new Lsn(Math.max(decodedUpTo, output.lastCommitPolled()));
+    return new Lsn(decodedUpTo);
   }
 
   private void decode(WalRecord record) {

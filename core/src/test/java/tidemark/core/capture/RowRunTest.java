@@ -79,11 +79,12 @@ class RowRunTest {
     Consumer<WalEvent> pass =
         ((Consumer<WalEvent>) capture.unnoted()::observe).andThen(capture::accept);
     RowRun run = new RowRun();
+List<WalEvent.Row> added = new ArrayList<>();
     for (WalEvent event : events) {
       if (inRuns && event instanceof WalEvent.Row row && run.add(row, router)) {
-        continue;
-      } else if (!run.isEmpty()) {
-        pass.accept(run.finish());
+        added.add(row);
+continue; } else if (!added.isEmpty()) { pass.accept(run.finish(added, router));
+added.clear();
       }
       pass.accept(event);
       if (event instanceof WalEvent.Commit) {

@@ -301,7 +301,7 @@ final class CaptureAttempt extends Node {
   private WalEvent splitAhead(WalEvent event) {
     RowRun run = new RowRun();
     return attempt % 2 == 0 && event instanceof WalEvent.Row row && run.add(row, routerAtTick)
-        ? run.finish()
+        ? run.finish(List.of(row), routerAtTick)
         : event;
   }
 

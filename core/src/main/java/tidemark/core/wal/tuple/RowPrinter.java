@@ -17,11 +17,22 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 public final class RowPrinter {
   private final Decompressor decompressor;
   private final TextBuffer text;
+private boolean lends;
 
   /** {@code maxRowBytes} bounds both a row's text and its decompressed values. */
   public RowPrinter(Lz4Decompressor lz4, int maxRowBytes) {
     decompressor = new Decompressor(lz4, maxRowBytes);
     text = new TextBuffer(maxRowBytes);
+  }
+
+  /**
+   * Says whether the next rows may be views of the printer's buffer, which saves a copy of each.
+   * They are valid until this is called again, and share the limit on their size.
+   */
+  public RowPrinter lending(boolean mayLend) {
+    lends = mayLend;
+    text.clear();
+    return this;
   }
 
   /** An inserted row, all of whose out-of-line values must be in {@code toast}. */
@@ -52,13 +63,11 @@ public final class RowPrinter {
       }
       decompressor.startRow();
       int[] starts = printColumns(table.columns(), tuple, toast, mayBeUnchanged);
-      return Tuple.over(text.toArray(), starts);
+      return Tuple.over(lends ? text.array() : text.toArray(), starts);
     } catch (UndecodableWalException undecodable) {
       throw new UndecodableWalException(
           undecodable.reason(), "in table " + table.qualifiedName() + ", " + undecodable.detail());
-    } finally {
-      text.clear();
-    }
+    } finally { if (!lends) { text.clear(); } }
   }
 
   /** Returns where each printed column starts, and then where the last one ends. */

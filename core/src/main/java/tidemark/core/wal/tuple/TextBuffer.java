@@ -143,7 +143,10 @@ final class TextBuffer {
     bytes[start - 1] = (byte) length;
   }
 
-  byte[] toArray() {
+  /** Not a copy. Later writes leave what it holds so far as it is, until {@link #clear}. */
+byte[] array() { return bytes; }
+
+byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }
 
