@@ -17,13 +17,13 @@ final class FrameSender {
    */
   private static final int CONGESTED_FRAMES = 32;
 
-  /** A frame's buffer starts a little larger than the last frame, up to this size. */
-  private static final int MAX_EXPECTED_BYTES = 48 << 10;
+  /** A larger buffer is not used again. */
+private static final int LARGEST_KEPT_BYTES = 256 << 10;
 
   private final int queue;
   private final long attempt;
   private ByteWriter open = new ByteWriter(0);
-  private int expectedBytes;
+  
   private QueueOffset sent;
   private QueueOffset durable;
   private boolean hasBegun;
@@ -37,9 +37,7 @@ final class FrameSender {
 
   /** Adds an item to the next frame, and returns its size. */
   int add(FrameItem item) {
-    if (!hasItems()) {
-      open = new ByteWriter(expectedBytes);
-    }
+    
     int before = open.size();
     item.writeTo(open);
     return open.size() - before;
@@ -78,8 +76,13 @@ final class FrameSender {
       queues.accept(frame);
       from = to;
     } while (from < open.size());
-    expectedBytes = Math.min(MAX_EXPECTED_BYTES, open.size() + open.size() / 4);
-    open = new ByteWriter(0);
+    trimBuffer();
+open.clear();
+}
+
+/** Only a buffer that is well used is kept, so all together stay near the size of a few flushes. */
+void trimBuffer() {
+if (open.array().length > Math.min(LARGEST_KEPT_BYTES, 4 * open.size())) { open = new ByteWriter(0); }
   }
 
   void acknowledged(Frame frame) {

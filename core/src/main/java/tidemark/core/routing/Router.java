@@ -1,5 +1,6 @@
 package tidemark.core.routing;
 
+import tidemark.core.IntMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +26,16 @@ public final class Router {
     }
   }
 
-  private final Map<Integer, Route> routes = new HashMap<>();
+  private final IntMap<Route> routes = new IntMap<>();
 
   private final Catalog catalog;
   private final RoutingPlan plan;
 
   public Router(Catalog catalog, RoutingPlan plan) {
-    this(catalog, plan, Map.of());
+    this(catalog, plan, new IntMap<>());
   }
 
-  private Router(Catalog catalog, RoutingPlan plan, Map<Integer, Route> earlier) {
+  private Router(Catalog catalog, RoutingPlan plan, IntMap<Route> earlier) {
     this.catalog = catalog;
     this.plan = plan;
     NestedTypes types = new NestedTypes(catalog.types());
@@ -61,7 +62,7 @@ public final class Router {
 
   /** The router for a later catalog. It takes over the routes of the unchanged tables. */
   public Router withCatalog(Catalog later) {
-    return new Router(later, plan, later.types().equals(catalog.types()) ? routes : Map.of());
+    return new Router(later, plan, later.types().equals(catalog.types()) ? routes : new IntMap<>());
   }
 
   public Optional<Route> route(int table) {

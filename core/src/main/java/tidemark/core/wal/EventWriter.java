@@ -1,5 +1,6 @@
 package tidemark.core.wal;
 
+import tidemark.core.IntMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ final class EventWriter {
   private final StoredEvents.Builder filling = new StoredEvents.Builder();
 
   /** By OID, the tables as they were last described in a committed transaction. */
-  private final Map<Integer, TableLayout> described = new HashMap<>();
+  private final IntMap<TableLayout> described = new IntMap<>();
 
   /** The oldest batch that has ended; null if there is none. */
   StoredEvents poll() {
@@ -90,7 +91,7 @@ final class EventWriter {
     send(new WalEvent.Abort(new WalEvent.Context(xid, subXid - xid)));
   }
 
-  private void send(Change change, WalEvent.Context context, Map<Integer, TableLayout> known) {
+  private void send(Change change, WalEvent.Context context, IntMap<TableLayout> known) {
     if (change instanceof Change.Row row) {
       describe(row.table(), context, known);
     } else if (change instanceof Change.Truncate truncate) {
@@ -108,7 +109,7 @@ endIfFull();
 
   @SuppressWarnings("ReferenceEquality") // A layout is the same object until its table changes.
   private void describe(
-      TableLayout table, WalEvent.Context context, Map<Integer, TableLayout> known) {
+      TableLayout table, WalEvent.Context context, IntMap<TableLayout> known) {
     if (known.get(table.oid()) == table) {
       return;
     }

@@ -1,5 +1,6 @@
 package tidemark.core.wal;
 
+import tidemark.core.IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ final class OpenTransaction {
   private int undecodableXid;
 
   /** The tables described in streamed blocks; null until the first block. */
-  private Map<Integer, TableLayout> described;
+  private IntMap<TableLayout> described;
 
   private int highestStreamedXid;
 
@@ -195,9 +196,9 @@ final class OpenTransaction {
   }
 
   /** Notes that a change is being streamed. Returns the tables described so far, by OID. */
-  Map<Integer, TableLayout> markStreamed(Change change) {
+  IntMap<TableLayout> markStreamed(Change change) {
     if (described == null) {
-      described = new HashMap<>();
+      described = new IntMap<>();
     }
     if (change.xid() - highestStreamedXid > 0) {
       highestStreamedXid = change.xid();

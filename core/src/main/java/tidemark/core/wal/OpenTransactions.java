@@ -1,5 +1,6 @@
 package tidemark.core.wal;
 
+import tidemark.core.IntMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,16 +19,15 @@ final class OpenTransactions {
   /** More than a server can have open, even with the leftovers of a crash. */
   private static final int MAX_TRANSACTIONS = 50_000;
 
-  private final Map<Integer, OpenTransaction> topLevel = new HashMap<>();
-  private final Map<Integer, OpenTransaction> bySubXid = new HashMap<>();
+  private final IntMap<OpenTransaction> topLevel = new IntMap<>();
+  private final IntMap<OpenTransaction> bySubXid = new IntMap<>();
   private final OpenTransaction.MemoryUse memory = new OpenTransaction.MemoryUse();
   private final IntPredicate isPast;
   private final UndecodableWalException notDecoded =
       new UndecodableWalException(
           Reason.UNSUPPORTED_RECORD, "A transaction commits later than the snapshot implied.");
 
-  /** Consecutive records often belong to one transaction. */
-  private OpenTransaction last;
+  
 
   /** {@code isPast} tells the transactions that are known to end before delivery starts. */
   OpenTransactions(IntPredicate isPast) {
@@ -36,11 +36,8 @@ final class OpenTransactions {
 
   /** Null if no record of this transaction or subtransaction has been of interest. */
   OpenTransaction find(int xid) {
-    if (last == null || last.xid() != xid) {
-      OpenTransaction found = topLevel.get(xid);
-      last = found != null || bySubXid.isEmpty() ? found : bySubXid.get(xid);
-    }
-    return last;
+    OpenTransaction found = topLevel.get(xid);
+return found != null ? found : bySubXid.get(xid);
   }
 
   /** The ID itself, unless it is known to be a subtransaction's. */
@@ -94,7 +91,7 @@ final class OpenTransactions {
     topLevel.remove(transaction.xid());
     transaction.subXids().forEach(bySubXid::remove);
     transaction.release();
-    last = null;
+    
   }
 
   Collection<OpenTransaction> all() {

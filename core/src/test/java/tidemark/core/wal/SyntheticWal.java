@@ -28,6 +28,9 @@ final class SyntheticWal {
   static final Server SERVER = new Server(18, SYSTEM_ID, DATABASE, TABLESPACE, SEGMENT_BYTES);
   static final Lz4Decompressor NO_LZ4 = (block, at, length, target) -> -1;
 
+/** Makes nothing but the letter x of any block. */
+static final Lz4Decompressor LZ4_OF_X = (block, at, length, target) -> { Arrays.fill(target, (byte) 'x'); return target.length; };
+
   /** A record before it gets its length, link and checksum. */
   @SuppressWarnings("ArrayRecordComponent")
   record Draft(int xid, int resourceManager, int info, byte[] body) {}
@@ -37,7 +40,20 @@ final class SyntheticWal {
   private long previous;
 
   static Draft insert(int xid, int topLevelXid, int textBytes) {
-    return heap(xid, topLevelXid, 0x00, TABLE, tuple(textBytes), new byte[] {1, 0, 0x08});
+    return insert(xid, topLevelXid, 42, textBytes);
+  }
+
+  static Draft insert(int xid, int topLevelXid, int id, int textBytes) {
+    byte[] tuple = tuple(textBytes);
+    ByteBuffer.wrap(tuple).order(ByteOrder.LITTLE_ENDIAN).putInt(6, id);
+    return heap(xid, topLevelXid, 0x00, TABLE, tuple, new byte[] {1, 0, 0x08});
+  }
+
+  /** For {@link #LZ4_OF_X}. */
+  static Draft compressedInsert(int xid, int storedBytes, int textBytes) {
+    ByteBuffer tuple = ByteBuffer.wrap(tuple(storedBytes)).order(ByteOrder.LITTLE_ENDIAN);
+    tuple.putInt(10, (4 + storedBytes) << 2 | 2).putInt(14, 1 << 30 | textBytes);
+    return heap(xid, 0, 0x00, TABLE, tuple.array(), new byte[] {1, 0, 0x08});
   }
 
   static Draft speculativeInsert(int xid) {

@@ -10,18 +10,18 @@ final class BinaryPrinters {
 
   static void bytea(DatumReader value, TextBuffer out) {
     out.put("\\x");
+while (value.remaining() >= Integer.BYTES) { out.hex(value.int32(), Integer.BYTES); }
     while (value.remaining() > 0) {
       out.hex(value.uint8());
     }
   }
 
   static void uuid(DatumReader value, TextBuffer out) {
-    for (int i = 0; i < 16; i++) {
-      if (i == 4 || i == 6 || i == 8 || i == 10) {
-        out.put('-');
-      }
-      out.hex(value.uint8());
+    out.hex(value.int32(), 4);
+    for (int group = 0; group < 3; group++) {
+      out.put('-').hex(value.uint16(), 2);
     }
+    out.put('-').hex(value.uint16(), 2).hex(value.int32(), 4);
   }
 
   static void bits(DatumReader value, TextBuffer out) {

@@ -1,5 +1,8 @@
 package tidemark.core.wal.tuple;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
 
 /**
@@ -13,11 +16,17 @@ final class DatumReader {
   /** The first byte of a varlena that is stored out of line. */
   private static final int EXTERNAL = 0x01;
 
+  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** A one in each of eight bytes. */
+  private static final long ONES = 0x0101_0101_0101_0101L;
+
   private final byte[] bytes;
-  private final int end;
+  private int end;
 
   /** Alignment is relative to this index. */
-  private final int origin;
+  private int origin;
 
   private int at;
 
@@ -65,7 +74,8 @@ final class DatumReader {
   }
 
   int int32() {
-    return uint16() | uint16() << 16;
+    skip(Integer.BYTES);
+return (int) INT.get(bytes, at - Integer.BYTES);
   }
 
   long uint32() {
@@ -73,7 +83,8 @@ final class DatumReader {
   }
 
   long int64() {
-    return uint32() | uint32() << 32;
+    skip(Long.BYTES);
+return (long) LONG.get(bytes, at - Long.BYTES);
   }
 
   void skip(long count) {
@@ -110,13 +121,48 @@ final class DatumReader {
 
   /** Copies text. An output function would end it at a zero byte, which no valid text has. */
   void copyText(int count, TextBuffer out) {
-    skip(count);
-    for (int i = at - count; i < at; i++) {
-      if (bytes[i] == 0) {
-        throw malformed("a text has a zero byte");
+    require(count);
+    if (countFrom(1, 0, 0, count) < count) {
+      throw malformed("a text has a zero byte");
+    }
+    copy(count, out);
+  }
+
+  /** Copies the bytes up to the first that JSON has to escape, or all. */
+  void copyUntilEscaped(TextBuffer out) {
+    copy(countFrom(' ', '"', '\\', remaining()), out);
+  }
+
+  private void copy(int count, TextBuffer out) {
+    out.put(bytes, at, count);
+    at += count;
+  }
+
+  /**
+   * How many of the next bytes, up to {@code most}, come before one that is below {@code lowest} or
+   * is one of the two others. It looks at eight at a time, and ignores those beyond {@code most}.
+   */
+  private int countFrom(int lowest, int one, int other, int most) {
+    int count = 0;
+    for (; count < most && at + count <= bytes.length - Long.BYTES; count += Long.BYTES) {
+      long word = (long) LONG.get(bytes, at + count);
+      long found = below(word, lowest) | below(word ^ (one * ONES), 1) | below(word ^ (other * ONES), 1);
+      if (found != 0) {
+        return Math.min(most, count + Long.numberOfTrailingZeros(found) / Byte.SIZE);
       }
     }
-    out.put(bytes, at - count, count);
+    for (; count < most; count++) {
+      int next = bytes[at + count] & 0xFF;
+      if (next < lowest || next == one || next == other) {
+        return count;
+      }
+    }
+    return most;
+  }
+
+  /** The lowest bit that is set lies in the first byte below the bound, which is at most 128. */
+  private static long below(long word, int bound) {
+    return (word - bound * ONES) & ~word & (0x80 * ONES);
   }
 
   /** Decompresses the rest, and returns what {@link Lz4Decompressor#decompress} does. */
@@ -151,15 +197,34 @@ final class DatumReader {
 
   /** Takes the value at the position, without its varlena header if it has one. */
   DatumReader takeValue(StoredType type) {
+    DatumReader value = duplicate();
+    value.enterValue(type);
+    at = value.end;
+    return value;
+  }
+
+  /**
+   * Narrows this reader to the value at the position, which saves an object for each value. Returns
+   * what {@link #leaveValue} needs.
+   */
+  long enterValue(StoredType type) {
     int length = type.length();
     if (type.isVarlena()) {
       // A TOAST pointer yields a negative length here, and is refused: values inside other values
       // are never stored out of line.
       length = (peek() & 1) == 1 ? (uint8() >>> 1) - 1 : (int32() >>> 2) - VARLENA_HEADER;
     }
-    skip(length);
-    int start = at - length;
-    return new DatumReader(bytes, start, length, type.isVarlena() ? start - VARLENA_HEADER : start);
+    require(length);
+    long outer = (long) origin << Integer.SIZE | end;
+    origin = type.isVarlena() ? at - VARLENA_HEADER : at;
+    end = at + length;
+    return outer;
+  }
+
+  void leaveValue(long outer) {
+    at = end;
+    end = (int) outer;
+    origin = (int) (outer >> Integer.SIZE);
   }
 
   private void require(long count) {

@@ -134,13 +134,8 @@ final class JsonbPrinter {
 
   private static void string(DatumReader characters, TextBuffer out) {
     out.put('"');
-    while (characters.remaining() > 0) {
-      int character = characters.uint8();
-      if (character >= ' ' && character != '"' && character != '\\') {
-        out.put(character);
-      } else {
-        escape(character, out.put('\\'));
-      }
+    for (characters.copyUntilEscaped(out); characters.remaining() > 0; characters.copyUntilEscaped(out)) {
+      escape(characters.uint8(), out.put('\\'));
     }
     out.put('"');
   }

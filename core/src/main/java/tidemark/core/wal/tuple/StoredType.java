@@ -39,10 +39,20 @@ public final class StoredType {
   private final TextSource textSource;
   private final Printer printer;
 
+/** The same if it is of this kind, which saves a call for each value; otherwise null. */
+private final ValuePrinter simplePrinter;
+
+// As in the storage. They are read for every value.
+private final int length;
+private final int alignment;
+
   private StoredType(Storage storage, TextSource textSource, Printer printer) {
     this.storage = storage;
     this.textSource = textSource;
     this.printer = printer;
+simplePrinter = printer instanceof ValuePrinter simple ? simple : null;
+length = storage.length();
+alignment = storage.alignment();
   }
 
   /** A type whose values can be skipped, but not printed. */
@@ -113,8 +123,7 @@ public final class StoredType {
   }
 
   private static StoredType simple(Storage storage, TextSource textSource, ValuePrinter printer) {
-    return new StoredType(
-        storage, textSource, (value, decompressor, out) -> printer.print(value, out));
+    return new StoredType(storage, textSource, printer);
   }
 
   public String name() {
@@ -132,20 +141,26 @@ public final class StoredType {
   }
 
   int length() {
-    return storage.length();
+    return length;
   }
 
   int alignment() {
-    return storage.alignment();
+    return alignment;
   }
 
   boolean isVarlena() {
-    return storage.length() == VARLENA;
+    return length == VARLENA;
   }
 
   /** Prints the value that is stored in line at the position of {@code in}, and moves past it. */
   void printNext(DatumReader in, Decompressor decompressor, TextBuffer out) {
-    print(takeNext(in, decompressor), decompressor, out);
+    if (in.isAtCompressed(this)) {
+      print(takeNext(in, decompressor), decompressor, out);
+    } else {
+      long outer = in.enterValue(this);
+      print(in, decompressor, out);
+      in.leaveValue(outer);
+    }
   }
 
   DatumReader takeNext(DatumReader in, Decompressor decompressor) {
@@ -155,7 +170,11 @@ public final class StoredType {
   }
 
   void print(DatumReader value, Decompressor decompressor, TextBuffer out) {
-    printer.print(value, decompressor, out);
+    if (simplePrinter != null) {
+      simplePrinter.print(value, out);
+    } else {
+      printer.print(value, decompressor, out);
+    }
     if (value.remaining() > 0) {
       throw malformed("a value of type " + name() + " has more bytes than it accounts for");
     }

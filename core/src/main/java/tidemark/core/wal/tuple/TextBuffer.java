@@ -1,5 +1,8 @@
 package tidemark.core.wal.tuple;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
@@ -14,6 +17,15 @@ final class TextBuffer {
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+
+  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LENGTH = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  /** Short texts are written as a whole word, so the array has this much beyond its capacity. */
+  private static final int SLACK_BYTES = Long.BYTES;
+
+  private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long ZEROS = 0x3030_3030_3030_3030L;
 
   private final int limit;
   private byte[] bytes = new byte[0];
@@ -61,34 +73,38 @@ final class TextBuffer {
 
   /** A number that is not negative, with leading zeros up to {@code width} digits. */
   TextBuffer padded(long value, int width) {
-    int count = Math.max(width, digitCount(value));
+    if (value >= EIGHT_DIGITS || width > Long.BYTES) {
+      return padded(value / EIGHT_DIGITS, Math.max(1, width - Long.BYTES)).word(digitsOf(value % EIGHT_DIGITS) | ZEROS, Long.BYTES);
+    }
+    long digits = digitsOf(value);
+    int zeros = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - Math.max(1, width));
+    return word((digits | ZEROS) >>> (Byte.SIZE * zeros), Long.BYTES - zeros);
+  }
+
+  /**
+   * The eight decimal digits of a number, one in each byte, the first in the lowest. Each step halves
+   * all groups of digits at once, by a multiplication that divides by 100 or 10. So there is no loop,
+   * whose length the processor would have to guess.
+   */
+  private static long digitsOf(long value) {
+    long fours = value / 10_000 | (value % 10_000) << 32;
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+    long twos = hundreds | (fours - 100 * hundreds) << 16;
+    long tens = ((twos * 103) >>> 10) & 0x000F_000F_000F_000FL;
+    return tens | (twos - 10 * tens) << 8;
+  }
+
+  /** So many bytes of a word, from its lowest on. */
+  private TextBuffer word(long characters, int count) {
     reserve(count);
-    int at = size + count;
-    long rest = value;
-    for (; at - size >= 2; rest /= 100) {
-      at -= 2;
-      putPair(at, (int) (rest % 100));
-    }
-    if (at > size) {
-      bytes[size] = (byte) ('0' + rest);
-    }
+    LONG.set(bytes, size, characters);
     size += count;
     return this;
   }
 
   /** A separator, and then a number below 100 in two digits. */
   TextBuffer pair(char separator, int value) {
-    reserve(3);
-    bytes[size] = (byte) separator;
-    putPair(size + 1, value);
-    size += 3;
-    return this;
-  }
-
-  private void putPair(int at, int value) {
-    bytes[at] = (byte) ('0' + value / 10);
-    bytes[at + 1] = (byte) ('0' + value % 10);
-  }
+    return word(separator | ('0' + value / 10) << 8 | ('0' + value % 10) << 16, 3); }
 
   static int digitCount(long value) {
     // 1233 / 4096 is about the decimal logarithm of 2.
@@ -98,12 +114,19 @@ final class TextBuffer {
 
   /** One byte as two lowercase hexadecimal digits. */
   TextBuffer hex(int value) {
-    return put(hexDigit(value >> 4 & 15)).put(hexDigit(value & 15));
+    return hex(value, 1); }
+
+  /** The same for up to four bytes, from the lowest on. */
+  TextBuffer hex(int value, int count) {
+    long spread = Integer.toUnsignedLong(value);
+    spread = (spread | spread << 16) & 0x0000_FFFF_0000_FFFFL;
+    spread = (spread | spread << 8) & 0x00FF_00FF_00FF_00FFL;
+    long nibbles = (spread >>> 4 | spread << 8) & 0x0F0F_0F0F_0F0F_0F0FL;
+    long letters = ((nibbles + 0x0606_0606_0606_0606L) >>> 4) & 0x0101_0101_0101_0101L;
+    return word(nibbles + ZEROS + letters * ('a' - '0' - 10), 2 * count);
   }
 
-  static int hexDigit(int nibble) {
-    return nibble < 10 ? '0' + nibble : 'a' - 10 + nibble;
-  }
+  
 
   /**
    * Puts the text from {@code start} on in double quotes. Each quote or backslash in it is doubled
@@ -136,12 +159,7 @@ final class TextBuffer {
   }
 
   void endCounted(int start) {
-    int length = size - start;
-    bytes[start - 4] = (byte) (length >>> 24);
-    bytes[start - 3] = (byte) (length >>> 16);
-    bytes[start - 2] = (byte) (length >>> 8);
-    bytes[start - 1] = (byte) length;
-  }
+    LENGTH.set(bytes, start - Integer.BYTES, size - start); }
 
   /** Not a copy. Later writes leave what it holds so far as it is, until {@link #clear}. */
 byte[] array() { return bytes; }
@@ -158,7 +176,7 @@ byte[] toArray() {
   }
 
   private void reserve(int more) {
-    if (bytes.length - size < more) {
+    if (bytes.length - SLACK_BYTES - size < more) {
       grow(more);
     }
   }
@@ -168,6 +186,6 @@ byte[] toArray() {
       throw new UndecodableWalException(
           Reason.TOO_LARGE, "a row's text is longer than " + limit + " bytes");
     }
-    bytes = Arrays.copyOf(bytes, (int) Math.min(limit, size + 256L + more + size / 2));
+    bytes = Arrays.copyOf(bytes, SLACK_BYTES + (int) Math.min(limit, size + 256L + more + size / 2));
   }
 }
