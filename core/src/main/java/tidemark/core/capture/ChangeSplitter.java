@@ -60,8 +60,12 @@ final class ChangeSplitter {
   @SuppressWarnings("ReferenceEquality")
   private static boolean areSplitRightly(WalEvent.Rows rows, Router router, DroppedRows dropped) {
     return (rows.router() == router && dropped.isEmpty())
-        || rows.origin().allTables(table -> !dropped.contains(table)
-            && router.route(table).orElse(null) == rows.router().route(table).orElseThrow());
+        || rows.origin()
+            .allTables(
+                table ->
+                    !dropped.contains(table)
+                        && router.route(table).orElse(null)
+                            == rows.router().route(table).orElseThrow());
   }
 
   /**

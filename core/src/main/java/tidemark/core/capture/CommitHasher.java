@@ -60,7 +60,7 @@ final class CommitHasher {
   }
 
   /** What a row adds to its commit's hash. {@code checksum} is only a tool. */
-static long hash(WalEvent.Row row, CRC32C checksum) {
+  static long hash(WalEvent.Row row, CRC32C checksum) {
     checksum.reset();
     row.row().addTo(checksum);
     long kind = row instanceof WalEvent.Insert ? 'I' : 'D';

@@ -18,12 +18,12 @@ final class FrameSender {
   private static final int CONGESTED_FRAMES = 32;
 
   /** A larger buffer is not used again. */
-private static final int LARGEST_KEPT_BYTES = 256 << 10;
+  private static final int LARGEST_KEPT_BYTES = 256 << 10;
 
   private final int queue;
   private final long attempt;
   private ByteWriter open = new ByteWriter(0);
-  
+
   private QueueOffset sent;
   private QueueOffset durable;
   private boolean hasBegun;
@@ -37,7 +37,7 @@ private static final int LARGEST_KEPT_BYTES = 256 << 10;
 
   /** Adds an item to the next frame, and returns its size. */
   int add(FrameItem item) {
-    
+
     int before = open.size();
     item.writeTo(open);
     return open.size() - before;
@@ -77,12 +77,16 @@ private static final int LARGEST_KEPT_BYTES = 256 << 10;
       from = to;
     } while (from < open.size());
     trimBuffer();
-open.clear();
-}
+    open.clear();
+  }
 
-/** Only a buffer that is well used is kept, so all together stay near the size of a few flushes. */
-void trimBuffer() {
-if (open.array().length > Math.min(LARGEST_KEPT_BYTES, 4 * open.size())) { open = new ByteWriter(0); }
+  /**
+   * Only a buffer that is well used is kept, so all together stay near the size of a few flushes.
+   */
+  void trimBuffer() {
+    if (open.array().length > Math.min(LARGEST_KEPT_BYTES, 4 * open.size())) {
+      open = new ByteWriter(0);
+    }
   }
 
   void acknowledged(Frame frame) {

@@ -75,7 +75,11 @@ final class FrameSenders {
       FrameSender sender = channels.get(index);
       if (sender.hasItems()
           || (canAdvance(sender, read) && wantsHeartbeat.test(partition.queue(index)))) {
-        sender.flush(read, unnoted, queues); } else { sender.trimBuffer(); } }
+        sender.flush(read, unnoted, queues);
+      } else {
+        sender.trimBuffer();
+      }
+    }
     openBytes = 0;
     isOneFilling = false;
   }

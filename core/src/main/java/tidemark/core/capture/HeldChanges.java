@@ -44,7 +44,7 @@ final class HeldChanges implements RowSplitter.Output {
   private int counted;
 
   @Override
-public void add(int channel, Change change) {
+  public void add(int channel, Change change) {
     int needed = HEADER_BYTES + change.row().sizeBytes();
     if (buffer == null) {
       buffer = new ByteWriter(Math.max(needed, FIRST_BUFFER_BYTES));
@@ -68,8 +68,6 @@ public void add(int channel, Change change) {
     }
     heapBytes += more.heapBytes();
   }
-
-  
 
   private void reserve(int more) {
     if (spans.length - size < more) {
@@ -121,8 +119,6 @@ public void add(int channel, Change change) {
       taker.accept(new EncodedChanges(spans, from, to), spans[from].channel());
     }
   }
-
-  
 
   private int endOfChannel(int from) {
     int to = from + 1;

@@ -81,6 +81,7 @@ public final class RowRun {
   static WalEvent.Rows read(ByteBuffer in, int at, Router router, WalEvent.Rows.Origin origin) {
     WalEvent.Context context = new WalEvent.Context(in.getInt(at), in.getInt(at + 4));
     SplitChanges changes = new SplitChanges(in, at + HEADER_BYTES, context.savepoint());
-    return new WalEvent.Rows(context, router, changes, in.getInt(at + 8), in.getLong(at + 12), origin);
+    return new WalEvent.Rows(
+        context, router, changes, in.getInt(at + 8), in.getLong(at + 12), origin);
   }
 }

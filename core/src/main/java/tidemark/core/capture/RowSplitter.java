@@ -20,9 +20,11 @@ final class RowSplitter {
       Optional.of(ClosureReason.Cause.UNSEEN_DDL);
 
   /** Takes each change with its channel. */
-interface Output { void add(int channel, Change change); }
+  interface Output {
+    void add(int channel, Change change);
+  }
 
-private RowSplitter() {}
+  private RowSplitter() {}
 
   /**
    * Returns why the row has to be dropped, if it has.

@@ -28,17 +28,24 @@ public final class SplitEvents {
   private static final byte OBJECT = 'O';
 
   private final StoredEvents stored;
-  
-// Both are null if there are no entries.
-private final Router router; private final Supplier<RowPrinter> printers;
 
-private final ByteBuffer entries;
+  // Both are null if there are no entries.
+  private final Router router;
+  private final Supplier<RowPrinter> printers;
+
+  private final ByteBuffer entries;
   private final Iterator<SourceEvent> objects;
 
   /** The events that have not been printed ahead. */
   private final StoredEvents.Cursor rest;
 
-  private SplitEvents(StoredEvents stored, byte[] entries, List<SourceEvent> objects, long restPosition, Router router, Supplier<RowPrinter> printers) {
+  private SplitEvents(
+      StoredEvents stored,
+      byte[] entries,
+      List<SourceEvent> objects,
+      long restPosition,
+      Router router,
+      Supplier<RowPrinter> printers) {
     this.stored = stored;
     this.entries = ByteBuffer.wrap(entries);
     this.objects = objects.iterator();
@@ -69,7 +76,11 @@ private final ByteBuffer entries;
     return switch (entries.get()) {
       case RUN -> SourceEvent.of(run());
       case COMMIT ->
-          SourceEvent.of(new WalEvent.Commit(entries.getInt(), new TimedLsn(new Lsn(entries.getLong()), entries.getLong()), WalEvent.CatalogWrites.NONE));
+          SourceEvent.of(
+              new WalEvent.Commit(
+                  entries.getInt(),
+                  new TimedLsn(new Lsn(entries.getLong()), entries.getLong()),
+                  WalEvent.CatalogWrites.NONE));
       default -> objects.next();
     };
   }
@@ -80,12 +91,16 @@ private final ByteBuffer entries;
     WalEvent.Rows run = RowRun.read(entries, entries.position(), router, origin);
     int end = run.changes().end();
     entries.position(end);
-    return entries.hasRemaining() && entries.get(end) == COMMIT && entries.getInt(end + 1) == run.context().xid()
+    return entries.hasRemaining()
+            && entries.get(end) == COMMIT
+            && entries.getInt(end + 1) == run.context().xid()
         ? run
-        : new WalEvent.Rows(run.context(), router, run.changes().copy(), run.sizeBytes(), run.hash(), origin);
+        : new WalEvent.Rows(
+            run.context(), router, run.changes().copy(), run.sizeBytes(), run.hash(), origin);
   }
 
-  private record StoredRun(StoredEvents stored, long position, int count, Supplier<RowPrinter> printers)
+  private record StoredRun(
+      StoredEvents stored, long position, int count, Supplier<RowPrinter> printers)
       implements WalEvent.Rows.Origin {
     @Override
     public List<WalEvent.Row> rows() {
@@ -135,7 +150,9 @@ private final ByteBuffer entries;
     public SplitEvents split(StoredEvents stored, Router router) {
       StoredEvents.Cursor cursor = stored.from(0);
       long position = 0;
-      for (long room = MOST_GROWTH * stored.heapBytes(); cursor.hasNext(); position = cursor.position()) {
+      for (long room = MOST_GROWTH * stored.heapBytes();
+          cursor.hasNext();
+          position = cursor.position()) {
         boolean borrows = cursor.isAtSmallRow();
         SourceEvent next = print(cursor, borrows);
         room -= next == null ? 0 : next.sizeBytes();
@@ -146,7 +163,9 @@ private final ByteBuffer entries;
         }
       }
       endRun();
-      SplitEvents split = new SplitEvents(stored, entries.toArray(), List.copyOf(objects), position, router, printers);
+      SplitEvents split =
+          new SplitEvents(
+              stored, entries.toArray(), List.copyOf(objects), position, router, printers);
       entries.clear();
       objects.clear();
       return split;

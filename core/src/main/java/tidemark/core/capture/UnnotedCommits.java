@@ -19,8 +19,6 @@ public final class UnnotedCommits {
   /** The digests in frames that the note has yet to pass. */
   private final Deque<CommitDigest> issued = new ArrayDeque<>();
 
-  
-
   private Lsn lastNoted;
   private volatile Lsn note = Lsn.ZERO;
 
@@ -38,12 +36,10 @@ public final class UnnotedCommits {
       return;
     }
     long hash = hasher.observe(event);
-if (hash != 0) {
+    if (hash != 0) {
       add(new Hashed(((WalEvent.Commit) event).commit().lsn(), hash));
     }
   }
-
-  
 
   private synchronized void add(Hashed next) {
     if (!note.max(lastNoted).covers(next.commit())) {

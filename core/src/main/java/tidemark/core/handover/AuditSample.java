@@ -41,7 +41,7 @@ public final class AuditSample {
   }
 
   public void add(WalEvent event) {
-    
+
     events.add(event);
     if (event instanceof WalEvent.Commit commit) {
       end = end.max(commit.commit().lsn());
@@ -88,7 +88,9 @@ public final class AuditSample {
     Map<Integer, List<WalEvent.Content>> open = new HashMap<>();
     for (WalEvent event : events) {
       if (event instanceof WalEvent.Content content) {
-        open.computeIfAbsent(content.context().xid(), xid -> new ArrayList<>()).addAll(content instanceof WalEvent.Rows rows ? rows.origin().rows() : List.of(content));
+        open.computeIfAbsent(content.context().xid(), xid -> new ArrayList<>())
+            .addAll(
+                content instanceof WalEvent.Rows rows ? rows.origin().rows() : List.of(content));
       } else if (event instanceof WalEvent.Abort abort && open.containsKey(abort.context().xid())) {
         open.get(abort.context().xid())
             .removeIf(content -> content.context().savepoint() >= abort.context().savepoint());

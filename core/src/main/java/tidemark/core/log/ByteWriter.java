@@ -1,10 +1,10 @@
 package tidemark.core.log;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -12,8 +12,10 @@ import java.util.zip.CRC32C;
 
 /** A growing buffer of big-endian values. */
 public final class ByteWriter {
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private byte[] bytes;
   private int size;
@@ -59,8 +61,8 @@ public final class ByteWriter {
   public ByteWriter int64(long value) {
     reserve(8);
     LONG.set(bytes, size, value);
-size += 8;
-return this;
+    size += 8;
+    return this;
   }
 
   /** Seven bits to a byte, lowest first: for numbers that are usually small. */
@@ -150,10 +152,14 @@ return this;
     return bytes;
   }
 
-  public void clear() { size = 0; }
+  public void clear() {
+    size = 0;
+  }
 
-/** Forgets what has been written since it had that size. */
-public void truncate(int earlierSize) { size = earlierSize; }
+  /** Forgets what has been written since it had that size. */
+  public void truncate(int earlierSize) {
+    size = earlierSize;
+  }
 
   public byte[] toArray() {
     return slice(0, size);

@@ -34,7 +34,13 @@ public final class SplitChanges {
     int at = from + HEADER_BYTES + INDEX_BYTES * nth;
     int first = firstChange();
     int begin = nth == 0 ? first : first + bytes.getInt(at - Integer.BYTES);
-    return new Span(bytes.array(), begin, first + bytes.getInt(at + 8), bytes.getInt(at), savepoint, bytes.getInt(at + 4));
+    return new Span(
+        bytes.array(),
+        begin,
+        first + bytes.getInt(at + 8),
+        bytes.getInt(at),
+        savepoint,
+        bytes.getInt(at + 4));
   }
 
   /** Where in its array it ends. */
@@ -48,12 +54,14 @@ public final class SplitChanges {
 
   /** As the same changes would count one by one. */
   public long heapBytes() {
-    return bytes.getInt(from + 8) + (long) bytes.getInt(from + 4) * EncodedChanges.CHANGE_OVERHEAD_BYTES;
+    return bytes.getInt(from + 8)
+        + (long) bytes.getInt(from + 4) * EncodedChanges.CHANGE_OVERHEAD_BYTES;
   }
 
   /** The same changes in an array of their own. */
   public SplitChanges copy() {
-    return new SplitChanges(ByteBuffer.wrap(Arrays.copyOfRange(bytes.array(), from, end())), 0, savepoint);
+    return new SplitChanges(
+        ByteBuffer.wrap(Arrays.copyOfRange(bytes.array(), from, end())), 0, savepoint);
   }
 
   /** Encodes changes, and sorts them by channel. It makes no object for any of them. */

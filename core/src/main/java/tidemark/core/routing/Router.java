@@ -1,11 +1,9 @@
 package tidemark.core.routing;
 
-import tidemark.core.IntMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.IntMap;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.NestedTypes;

@@ -1,8 +1,8 @@
 package tidemark.core.source;
 
-import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import tidemark.core.Problem;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
@@ -43,7 +43,8 @@ public sealed interface WalEvent {
    * @param sizeBytes the size of their values
    * @param hash what they add to their commit's hash
    */
-  record Rows(Context context, Router router, SplitChanges changes, int sizeBytes, long hash, Origin origin)
+  record Rows(
+      Context context, Router router, SplitChanges changes, int sizeBytes, long hash, Origin origin)
       implements Content {
     /** Has the rows one by one. That is slow and seldom needed. For any thread. */
     public interface Origin {
@@ -166,11 +167,16 @@ public sealed interface WalEvent {
     }
 
     public Commit(int xid, TimedLsn commit) {
-      this(xid, commit, CatalogWrites.UNKNOWN); }
+      this(xid, commit, CatalogWrites.UNKNOWN);
+    }
 
-    /** Whether it has written to no catalog and has its own time, so that its ID and LSN say all. */
+    /**
+     * Whether it has written to no catalog and has its own time, so that its ID and LSN say all.
+     */
     public boolean isOrdinary() {
-      return catalogWrites == CatalogWrites.NONE && altered.isEmpty() && ownMicros == commit.micros();
+      return catalogWrites == CatalogWrites.NONE
+          && altered.isEmpty()
+          && ownMicros == commit.micros();
     }
   }
 

@@ -35,15 +35,20 @@ sealed interface Change {
       int xid,
       long at,
       TableLayout table,
-      byte[] bytes, int from, int split, int to,
+      byte[] bytes,
+      int from,
+      int split,
+      int to,
       ToastValues toast,
       int toastBytes)
       implements Change {
     enum Kind {
       INSERT,
       UPDATE,
-/** An update whose record has the old row, or its key. */
-UPDATE_WITH_OLD_ROW, DELETE }
+      /** An update whose record has the old row, or its key. */
+      UPDATE_WITH_OLD_ROW,
+      DELETE
+    }
 
     @Override
     public long heapBytes() {
@@ -55,9 +60,14 @@ UPDATE_WITH_OLD_ROW, DELETE }
       Lsn lsn = new Lsn(at);
       WalEvent event =
           switch (kind) {
-            case INSERT -> new WalEvent.Insert(context, table.oid(), printer.inserted(table, bytes, split, to - split, toast));
+            case INSERT ->
+                new WalEvent.Insert(
+                    context, table.oid(), printer.inserted(table, bytes, split, to - split, toast));
             case UPDATE, UPDATE_WITH_OLD_ROW ->
-                new WalEvent.Update(context, table.oid(), lsn,
+                new WalEvent.Update(
+                    context,
+                    table.oid(),
+                    lsn,
                     kind == Kind.UPDATE ? Optional.empty() : Optional.of(old(printer)),
                     printer.updated(table, bytes, split, to - split, toast));
             case DELETE -> new WalEvent.Delete(context, table.oid(), old(printer));

@@ -1,20 +1,16 @@
 package tidemark.core.wal;
 
-import tidemark.core.IntMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import tidemark.core.IntMap;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.source.AlteredObject;
 import tidemark.core.source.PgOutput;
-import tidemark.core.source.SourceEvent;
 import tidemark.core.source.WalEvent;
 import tidemark.core.source.WalEvent.CatalogWrites;
 import tidemark.core.wal.tuple.ColumnLayout;
-import tidemark.core.wal.tuple.RowPrinter;
 import tidemark.core.wal.tuple.TableLayout;
 
 /** Queues the events of transactions in the order in which {@code pgoutput} sends them. */
@@ -99,17 +95,16 @@ final class EventWriter {
       truncate.tables().forEach(table -> describe(table, context, known));
     }
     filling.add(context, change);
-endIfFull();
+    endIfFull();
   }
 
   void send(WalEvent event) {
     filling.add(event);
-endIfFull();
+    endIfFull();
   }
 
   @SuppressWarnings("ReferenceEquality") // A layout is the same object until its table changes.
-  private void describe(
-      TableLayout table, WalEvent.Context context, IntMap<TableLayout> known) {
+  private void describe(TableLayout table, WalEvent.Context context, IntMap<TableLayout> known) {
     if (known.get(table.oid()) == table) {
       return;
     }
@@ -124,5 +119,9 @@ endIfFull();
     send(new WalEvent.Relation(context, table.oid(), table.qualifiedName(), attributes));
   }
 
-  private void endIfFull() { if (filling.heapBytes() >= BATCH_BYTES) { endBatch(); } }
+  private void endIfFull() {
+    if (filling.heapBytes() >= BATCH_BYTES) {
+      endBatch();
+    }
+  }
 }

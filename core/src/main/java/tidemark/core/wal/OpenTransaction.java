@@ -1,13 +1,11 @@
 package tidemark.core.wal;
 
-import tidemark.core.IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.IntMap;
 import tidemark.core.wal.tuple.TableLayout;
 import tidemark.core.wal.tuple.ToastValues;
 import tidemark.core.wal.tuple.UndecodableWalException;

@@ -1,13 +1,11 @@
 package tidemark.core.wal;
 
-import tidemark.core.IntMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
+import tidemark.core.IntMap;
 import tidemark.core.wal.tuple.UndecodableWalException;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
@@ -27,8 +25,6 @@ final class OpenTransactions {
       new UndecodableWalException(
           Reason.UNSUPPORTED_RECORD, "A transaction commits later than the snapshot implied.");
 
-  
-
   /** {@code isPast} tells the transactions that are known to end before delivery starts. */
   OpenTransactions(IntPredicate isPast) {
     this.isPast = isPast;
@@ -37,7 +33,7 @@ final class OpenTransactions {
   /** Null if no record of this transaction or subtransaction has been of interest. */
   OpenTransaction find(int xid) {
     OpenTransaction found = topLevel.get(xid);
-return found != null ? found : bySubXid.get(xid);
+    return found != null ? found : bySubXid.get(xid);
   }
 
   /** The ID itself, unless it is known to be a subtransaction's. */
@@ -91,7 +87,6 @@ return found != null ? found : bySubXid.get(xid);
     topLevel.remove(transaction.xid());
     transaction.subXids().forEach(bySubXid::remove);
     transaction.release();
-    
   }
 
   Collection<OpenTransaction> all() {

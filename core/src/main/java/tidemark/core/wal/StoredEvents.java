@@ -85,7 +85,8 @@ public final class StoredEvents {
       int tag = entries.get(at++);
       if (tag == COMMIT) {
         return SourceEvent.of(
-            new WalEvent.Commit(int32(), new TimedLsn(new Lsn(int64()), int64()), WalEvent.CatalogWrites.NONE));
+            new WalEvent.Commit(
+                int32(), new TimedLsn(new Lsn(int64()), int64()), WalEvent.CatalogWrites.NONE));
       } else if (tag == OBJECT) {
         Object event = references[reference++];
         return event instanceof Unprinted unprinted
@@ -113,7 +114,17 @@ public final class StoredEvents {
       int from = at;
       at += allBytes;
       TableLayout table = (TableLayout) references[reference++];
-      return new Change.Row(KINDS[tag], 0, lsn, table, entries.array(), from, from + oldBytes, at, ToastValues.NONE, 0);
+      return new Change.Row(
+          KINDS[tag],
+          0,
+          lsn,
+          table,
+          entries.array(),
+          from,
+          from + oldBytes,
+          at,
+          ToastValues.NONE,
+          0);
     }
 
     private int int32() {
@@ -161,7 +172,9 @@ public final class StoredEvents {
     void add(WalEvent event) {
       heapBytes +=
           Change.OVERHEAD_BYTES
-              * (event instanceof WalEvent.Relation relation ? 1L + relation.attributes().size() : 1);
+              * (event instanceof WalEvent.Relation relation
+                  ? 1L + relation.attributes().size()
+                  : 1);
       if (event instanceof WalEvent.Commit commit && commit.isOrdinary()) {
         commit.commit().writeTo(entries.int8(COMMIT).int32(commit.xid()));
       } else {

@@ -20,8 +20,9 @@ import tidemark.core.wal.tuple.UndecodableWalException;
  * protocol version 2, with streaming and logical messages. For one thread only.
  *
  * <p>The caller alternates between {@link #feed} and calling {@link #poll} until that returns null.
- * One that has other threads print the rows uses {@link #decodeBatch} instead. At any doubt, {@code poll} throws before the commit in question, and a walsender can go on from
- * {@link #decodedUpTo}. Transactions that were being streamed are then void, as after any restart.
+ * One that has other threads print the rows uses {@link #decodeBatch} instead. At any doubt, {@code
+ * poll} throws before the commit in question, and a walsender can go on from {@link #decodedUpTo}.
+ * Transactions that were being streamed are then void, as after any restart.
  *
  * <p>Each row is decoded by the catalogs as its transaction saw them then; see {@link
  * CatalogFollower}.
@@ -59,8 +60,8 @@ public final class WalDecoder {
   private final long deliverAfter;
   private long decodedUpTo;
 
-/** The batch that {@link #poll} is returning, or null. */
-private StoredEvents.Cursor polled;
+  /** The batch that {@link #poll} is returning, or null. */
+  private StoredEvents.Cursor polled;
 
   private IntPredicate expectedAtStart = xid -> true;
 
@@ -167,8 +168,8 @@ private StoredEvents.Cursor polled;
   }
 
   /**
-   * Decodes until {@link #pollBatch} has a full batch, and returns false if that takes more WAL. The
-   * caller prints the rows itself, and has to stop at one that it cannot.
+   * Decodes until {@link #pollBatch} has a full batch, and returns false if that takes more WAL.
+   * The caller prints the rows itself, and has to stop at one that it cannot.
    *
    * @throws UndecodableWalException as {@link #poll}. The events so far are still right.
    */
@@ -217,8 +218,8 @@ private StoredEvents.Cursor polled;
   }
 
   /**
-   * Every commit up to this LSN has been returned by {@link #poll}, or put in a batch. After {@code poll} has returned
-   * null or thrown, no later commit has.
+   * Every commit up to this LSN has been returned by {@link #poll}, or put in a batch. After {@code
+   * poll} has returned null or thrown, no later commit has.
    */
   public Lsn decodedUpTo() {
     return new Lsn(decodedUpTo);

@@ -79,12 +79,14 @@ class RowRunTest {
     Consumer<WalEvent> pass =
         ((Consumer<WalEvent>) capture.unnoted()::observe).andThen(capture::accept);
     RowRun run = new RowRun();
-List<WalEvent.Row> added = new ArrayList<>();
+    List<WalEvent.Row> added = new ArrayList<>();
     for (WalEvent event : events) {
       if (inRuns && event instanceof WalEvent.Row row && run.add(row, router)) {
         added.add(row);
-continue; } else if (!added.isEmpty()) { pass.accept(run.finish(added, router));
-added.clear();
+        continue;
+      } else if (!added.isEmpty()) {
+        pass.accept(run.finish(added, router));
+        added.clear();
       }
       pass.accept(event);
       if (event instanceof WalEvent.Commit) {

@@ -1,7 +1,5 @@
 package tidemark.core.wal;
 
-import java.util.Arrays;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.core.wal.SyntheticCatalogs.tableRow;
 import static tidemark.core.wal.SyntheticWal.PG_CLASS;
@@ -9,7 +7,9 @@ import static tidemark.core.wal.SyntheticWal.START;
 import static tidemark.core.wal.SyntheticWal.TABLE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -66,7 +66,9 @@ class SplitEventsTest {
             batched.capture.router(),
             batched.capture.router().withCatalog(CATALOG),
             new Router(CATALOG, plan(List.of(3, 1))),
-            new Router(catalog(TABLE + 5), new RoutingPlan(Lsn.ZERO, CHANNELS, 1, Map.of(TABLE + 5, List.of(0)))));
+            new Router(
+                catalog(TABLE + 5),
+                new RoutingPlan(Lsn.ZERO, CHANNELS, 1, Map.of(TABLE + 5, List.of(0)))));
     SplitEvents.Splitter splitter = splitter(SPLITTERS_LIMIT_BYTES);
     List<SplitEvents> split = new ArrayList<>();
     for (StoredEvents batch : batches(wal, random)) {
@@ -98,18 +100,22 @@ class SplitEventsTest {
     decoder.feed(START.bits(), bytes, 0, bytes.length);
     decoder.decodeBatch();
     decoder.endBatch();
-    List<SourceEvent> events = taken(splitter(LARGEST_ROW_BYTES).split(decoder.pollBatch(), new Router(CATALOG, PLAN)));
+    List<SourceEvent> events =
+        taken(splitter(LARGEST_ROW_BYTES).split(decoder.pollBatch(), new Router(CATALOG, PLAN)));
     assertThat(events.get(1).sizeBytes()).isGreaterThan(textBytes);
     return events.get(1).event() instanceof WalEvent.Rows;
   }
 
-  /** Three transactions at a time, some large, with savepoints, rollbacks and a table's renaming. */
+  /**
+   * Three transactions at a time, some large, with savepoints, rollbacks and a table's renaming.
+   */
   private static byte[] history(Random random) {
     SyntheticWal wal = new SyntheticWal();
     for (int round = 0; round < 60; round++) {
       List<List<Draft>> open = new ArrayList<>();
       for (int i = 0; i < 3; i++) {
-        open.add(transaction(random, 100 + 100 * round + 10 * i, random.nextInt(20) == 0 ? 2500 : 5));
+        open.add(
+            transaction(random, 100 + 100 * round + 10 * i, random.nextInt(20) == 0 ? 2500 : 5));
       }
       while (!open.isEmpty()) {
         wal.append(open.get(random.nextInt(open.size())).remove(0));
@@ -117,7 +123,9 @@ class SplitEventsTest {
       }
       if (round == 30) {
         wal.append(SyntheticWal.insert(3150, 0, 7, 3));
-        wal.append(SyntheticWal.catalogUpdate(3150, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("memos", TABLE), 13));
+        wal.append(
+            SyntheticWal.catalogUpdate(
+                3150, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("memos", TABLE), 13));
         wal.append(SyntheticWal.insert(3150, 0, 8, 3));
         wal.append(SyntheticWal.commit(3150));
       }
@@ -139,7 +147,10 @@ class SplitEventsTest {
         released.add(xid + savepoint);
       }
     }
-    records.add(random.nextInt(8) == 0 ? SyntheticWal.abort(xid) : SyntheticWal.commit(xid, released.stream().mapToInt(Integer::intValue).toArray()));
+    records.add(
+        random.nextInt(8) == 0
+            ? SyntheticWal.abort(xid)
+            : SyntheticWal.commit(xid, released.stream().mapToInt(Integer::intValue).toArray()));
     return records;
   }
 
@@ -148,12 +159,18 @@ class SplitEventsTest {
       case 0 -> SyntheticWal.update(xid);
       case 1 -> SyntheticWal.delete(xid);
       case 2 -> SyntheticWal.multiInsert(xid);
-      default -> SyntheticWal.insert(xid, 0, random.nextInt(1000), random.nextInt(random.nextInt(200) == 0 ? 30_000 : 600));
+      default ->
+          SyntheticWal.insert(
+              xid,
+              0,
+              random.nextInt(1000),
+              random.nextInt(random.nextInt(200) == 0 ? 30_000 : 600));
     };
   }
 
   private static WalDecoder decoder() {
-    return new WalDecoder(SyntheticCatalogs.follower(), SyntheticWal.NO_LZ4, START, START, LARGEST_ROW_BYTES);
+    return new WalDecoder(
+        SyntheticCatalogs.follower(), SyntheticWal.NO_LZ4, START, START, LARGEST_ROW_BYTES);
   }
 
   private static List<SourceEvent> oneByOne(byte[] wal) {
@@ -197,8 +214,21 @@ class SplitEventsTest {
   }
 
   private static Catalog catalog(int table) {
-    List<Table.Column> columns = List.of(new Table.Column(1, "id", 23, -1, "integer"), new Table.Column(2, "body", 25, -1, "text"));
-    return Catalog.of(List.of(new Table(table, "public", "notes", columns, List.of(Table.KeyColumn.at(0)), List.of(), List.of(), 0)));
+    List<Table.Column> columns =
+        List.of(
+            new Table.Column(1, "id", 23, -1, "integer"),
+            new Table.Column(2, "body", 25, -1, "text"));
+    return Catalog.of(
+        List.of(
+            new Table(
+                table,
+                "public",
+                "notes",
+                columns,
+                List.of(Table.KeyColumn.at(0)),
+                List.of(),
+                List.of(),
+                0)));
   }
 
   private static RoutingPlan plan(List<Integer> channels) {
@@ -219,9 +249,21 @@ class SplitEventsTest {
       capture =
           new Capture(
               new Capture.Settings(200_000, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, false),
-              new Capture.Input(CATALOG, PLAN, usual.messageCodec(), usual.history(), usual.hasRows(), usual.announce(), usual.spilled()),
-              new Capture.Recovered(1, Collections.nCopies(CHANNELS + 1, empty),
-                  new ChannelWatermarks(CapturePartition.whole(CHANNELS), Collections.nCopies(CHANNELS, TimedLsn.ZERO), TimedLsn.ZERO),
+              new Capture.Input(
+                  CATALOG,
+                  PLAN,
+                  usual.messageCodec(),
+                  usual.history(),
+                  usual.hasRows(),
+                  usual.announce(),
+                  usual.spilled()),
+              new Capture.Recovered(
+                  1,
+                  Collections.nCopies(CHANNELS + 1, empty),
+                  new ChannelWatermarks(
+                      CapturePartition.whole(CHANNELS),
+                      Collections.nCopies(CHANNELS, TimedLsn.ZERO),
+                      TimedLsn.ZERO),
                   CommitDigest.NONE),
               this::read);
     }
@@ -229,7 +271,8 @@ class SplitEventsTest {
     @Override
     public void accept(SourceEvent next) {
       WalEvent event = next.event();
-      for (WalEvent each : event instanceof WalEvent.Rows rows ? rows.origin().rows() : List.of(event)) {
+      for (WalEvent each :
+          event instanceof WalEvent.Rows rows ? rows.origin().rows() : List.of(event)) {
         events.add(EventText.whole(SourceEvent.of(each)));
       }
       capture.unnoted().observe(event);
@@ -244,24 +287,31 @@ class SplitEventsTest {
     }
 
     private void read(Frame frame) {
-      for (ByteReader in = new ByteReader("a frame", frame.body()); in.position() < frame.body().length; ) {
+      for (ByteReader in = new ByteReader("a frame", frame.body());
+          in.position() < frame.body().length; ) {
         FrameItem item = FrameItem.read(in);
         if (item instanceof FrameItem.Chunk chunk) {
-          stream(frame, chunk.stream()).addAll(Change.readAll(new ByteReader("a chunk", chunk.encoded())));
+          stream(frame, chunk.stream())
+              .addAll(Change.readAll(new ByteReader("a chunk", chunk.encoded())));
         } else if (item instanceof FrameItem.Rollback undone) {
-          stream(frame, undone.stream()).removeIf(change -> change.savepoint() >= undone.savepoint());
+          stream(frame, undone.stream())
+              .removeIf(change -> change.savepoint() >= undone.savepoint());
         } else if (item instanceof FrameItem.Part part) {
           List<Change> all = new ArrayList<>(stream(frame, part.stream()));
           all.addAll(part.changes());
           ByteWriter out = new ByteWriter(0);
           Change.writeAll(all, out);
-          parts.add("%d %s %d %d".formatted(frame.queue(), part.commit(), all.size(), Arrays.hashCode(out.toArray())));
+          parts.add(
+              "%d %s %d %d"
+                  .formatted(
+                      frame.queue(), part.commit(), all.size(), Arrays.hashCode(out.toArray())));
         }
       }
     }
 
     private List<Change> stream(Frame frame, long stream) {
-      return streams.computeIfAbsent(List.of((long) frame.queue(), stream), unused -> new ArrayList<>());
+      return streams.computeIfAbsent(
+          List.of((long) frame.queue(), stream), unused -> new ArrayList<>());
     }
   }
 }

@@ -28,8 +28,12 @@ final class SyntheticWal {
   static final Server SERVER = new Server(18, SYSTEM_ID, DATABASE, TABLESPACE, SEGMENT_BYTES);
   static final Lz4Decompressor NO_LZ4 = (block, at, length, target) -> -1;
 
-/** Makes nothing but the letter x of any block. */
-static final Lz4Decompressor LZ4_OF_X = (block, at, length, target) -> { Arrays.fill(target, (byte) 'x'); return target.length; };
+  /** Makes nothing but the letter x of any block. */
+  static final Lz4Decompressor LZ4_OF_X =
+      (block, at, length, target) -> {
+        Arrays.fill(target, (byte) 'x');
+        return target.length;
+      };
 
   /** A record before it gets its length, link and checksum. */
   @SuppressWarnings("ArrayRecordComponent")

@@ -48,11 +48,13 @@ class BenchTest {
   @Test
   void drainsWhatWasReceivedAndFindsTheLimitsOfTheSource() throws IOException {
     String options =
-        " --source postgres --phases drain,decode,queued,source --peers physical --peers-first --where";
+        " --source postgres --phases drain,decode,capture,queued,source --peers physical --peers-first --where";
     try (LabRun bench = LabRun.of(TINY + options)) {
       JsonNode results = bench.json().get("results");
 
       assertThat(results.at("/tidemark/decode/sql_rows_per_second").asDouble()).isPositive();
+      assertThat(results.at("/tidemark/capture/rows").asInt()).isGreaterThan(1000);
+      assertThat(results.at("/tidemark/capture/rows_per_second").asDouble()).isPositive();
       assertThat(results.at("/tidemark/where/drain/finishes").fieldNames())
           .toIterable()
           .containsExactly("captured", "queued", "applied");

@@ -139,6 +139,9 @@ public final class BenchCommand implements Callable<Integer> {
     LocalCluster.Builder cluster =
         cluster(source.uri(), servers).plan(source.plan(options.channels));
     options.settings.forEach(cluster::set);
+    if (options.phases.contains(Phases.Phase.CAPTURE)) {
+      cluster.jvmOption(CapturePhase.JVM_OPTION);
+    }
     try (Replicator replicator = new TidemarkCluster(cluster.start());
         Checker checker = Checker.start(servers.site().readerUri(), source.oracle(), readers)) {
       Result result = new Trial("tidemark", servers, replicator, checker).run(options.phases());

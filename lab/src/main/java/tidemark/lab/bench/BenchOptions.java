@@ -96,7 +96,7 @@ final class BenchOptions {
       split = ",",
       paramLabel = "PHASE",
       description =
-          "Of lag and drain (the default), and queued; from PostgreSQL also decode and source, or copy by itself.")
+          "Of lag and drain (the default), capture and queued; from PostgreSQL also decode and source, or copy by itself.")
   Set<Phase> phases = EnumSet.of(Phase.LAG, Phase.DRAIN);
 
   @Option(

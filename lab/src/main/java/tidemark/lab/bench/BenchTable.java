@@ -35,6 +35,7 @@ final class BenchTable {
     }
     table.drain("Drain", Result::drain);
     table.decode();
+    table.capture();
     table.drain("Drain of what was received", Result::queued);
     table.source();
     if (table.results.stream().allMatch(result -> result.copy() != null)) {
@@ -145,6 +146,16 @@ final class BenchTable {
       row("tx/s", "%,.0f", phase, Drain::txPerSecond);
       row("rows/s", "%,.0f", phase, Drain::rowsPerSecond);
       costs(result -> Optional.ofNullable(phase.apply(result)).map(Drain::roles).orElse(Map.of()));
+    }
+  }
+
+  private void capture() {
+    if (section("From the WAL into the queues", Result::capture)) {
+      row("rows/s", "%,.0f", Result::capture, CapturePhase.Report::rowsPerSecond);
+      row("after a start of, s", "%,.1f", Result::capture, CapturePhase.Report::startSeconds);
+      row("cores of all nodes", "%,.2f", Result::capture, CapturePhase.Report::cores);
+      row("GC pauses, ms in all", "%,.0f", Result::capture, CapturePhase.Report::gcPausedMs);
+      row("the longest, ms", "%,.1f", Result::capture, CapturePhase.Report::gcLongestMs);
     }
   }
 

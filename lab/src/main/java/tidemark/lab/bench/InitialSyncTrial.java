@@ -151,7 +151,19 @@ final class InitialSyncTrial implements AutoCloseable {
             ? List.of()
             : List.of(new Violation(CheckReport.Kind.WRONG_ANSWER, found + " is not " + digests));
     return new Result(
-        null, null, null, null, null, copy, TABLES.size(), 0, wrong.size(), wrong, null, Map.of());
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        copy,
+        TABLES.size(),
+        0,
+        wrong.size(),
+        wrong,
+        null,
+        Map.of());
   }
 
   private static List<String> digests(Database database) {

@@ -35,6 +35,7 @@ record Phases(
     LAG,
     DRAIN,
     DECODE,
+    CAPTURE,
     QUEUED,
     SOURCE,
     COPY

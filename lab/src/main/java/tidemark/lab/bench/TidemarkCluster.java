@@ -133,6 +133,12 @@ final class TidemarkCluster implements Replicator {
     cluster.nodes().forEach(ChildProcess::requireAlive);
   }
 
+  String captureLogs() {
+    return cluster.nodesWith("capture").stream()
+        .map(ChildProcess::log)
+        .collect(Collectors.joining());
+  }
+
   @Override
   public String logTails() {
     return cluster.logTails();

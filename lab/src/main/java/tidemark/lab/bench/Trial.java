@@ -96,6 +96,7 @@ final class Trial {
     Lag lag = null;
     Drain drain = null;
     Decode decode = null;
+    CapturePhase.Report capture = null;
     Drain queued = null;
     Throughput most = null;
     CheckReport checks;
@@ -104,6 +105,10 @@ final class Trial {
       requireCaughtUp();
       drain = phases.wanted().contains(Phase.DRAIN) ? drain(phases) : null;
       decode = decoding.isPresent() ? decoding.get().measure(end, drain.rows()) : null;
+      capture =
+          phases.wanted().contains(Phase.CAPTURE) && replicator instanceof TidemarkCluster cluster
+              ? capture(cluster, phases)
+              : null;
       queued =
           replicator
               .applying()
@@ -122,6 +127,7 @@ final class Trial {
         lag,
         drain,
         decode,
+        capture,
         queued,
         most,
         null,
@@ -278,6 +284,15 @@ final class Trial {
       decoding = Optional.of(new DecodingCeiling(servers.bank()));
     }
     return drain(Phase.DRAIN, phases, () -> {}, replicator::startCapture);
+  }
+
+  private CapturePhase.Report capture(TidemarkCluster cluster, Phases phases) {
+    tell("capturing a backlog of %,d transactions".formatted(phases.backlog()));
+    CapturePhase phase = new CapturePhase(cluster, servers, phases.catchUp());
+    CapturePhase.Report report = phase.measure(phases.backlog());
+    end = phase.end();
+    await(end);
+    return report;
   }
 
   private Drain queued(Replicator.Applying applying, Phases phases) {

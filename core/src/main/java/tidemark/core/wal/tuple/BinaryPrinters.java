@@ -10,7 +10,9 @@ final class BinaryPrinters {
 
   static void bytea(DatumReader value, TextBuffer out) {
     out.put("\\x");
-while (value.remaining() >= Integer.BYTES) { out.hex(value.int32(), Integer.BYTES); }
+    while (value.remaining() >= Integer.BYTES) {
+      out.hex(value.int32(), Integer.BYTES);
+    }
     while (value.remaining() > 0) {
       out.hex(value.uint8());
     }

@@ -1,9 +1,10 @@
 package tidemark.core.wal.tuple;
 
-import java.nio.ByteOrder;
+import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
+import java.nio.ByteOrder;
 
 /**
  * Reads the little-endian bytes of one stored value. The printers have no other access to the WAL,
@@ -16,8 +17,10 @@ final class DatumReader {
   /** The first byte of a varlena that is stored out of line. */
   private static final int EXTERNAL = 0x01;
 
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** A one in each of eight bytes. */
   private static final long ONES = 0x0101_0101_0101_0101L;
@@ -75,7 +78,7 @@ final class DatumReader {
 
   int int32() {
     skip(Integer.BYTES);
-return (int) INT.get(bytes, at - Integer.BYTES);
+    return (int) INT.get(bytes, at - Integer.BYTES);
   }
 
   long uint32() {
@@ -84,7 +87,7 @@ return (int) INT.get(bytes, at - Integer.BYTES);
 
   long int64() {
     skip(Long.BYTES);
-return (long) LONG.get(bytes, at - Long.BYTES);
+    return (long) LONG.get(bytes, at - Long.BYTES);
   }
 
   void skip(long count) {
@@ -146,7 +149,8 @@ return (long) LONG.get(bytes, at - Long.BYTES);
     int count = 0;
     for (; count < most && at + count <= bytes.length - Long.BYTES; count += Long.BYTES) {
       long word = (long) LONG.get(bytes, at + count);
-      long found = below(word, lowest) | below(word ^ (one * ONES), 1) | below(word ^ (other * ONES), 1);
+      long found =
+          below(word, lowest) | below(word ^ (one * ONES), 1) | below(word ^ (other * ONES), 1);
       if (found != 0) {
         return Math.min(most, count + Long.numberOfTrailingZeros(found) / Byte.SIZE);
       }

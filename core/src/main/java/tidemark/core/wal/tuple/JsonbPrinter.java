@@ -134,7 +134,9 @@ final class JsonbPrinter {
 
   private static void string(DatumReader characters, TextBuffer out) {
     out.put('"');
-    for (characters.copyUntilEscaped(out); characters.remaining() > 0; characters.copyUntilEscaped(out)) {
+    for (characters.copyUntilEscaped(out);
+        characters.remaining() > 0;
+        characters.copyUntilEscaped(out)) {
       escape(characters.uint8(), out.put('\\'));
     }
     out.put('"');

@@ -17,7 +17,7 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 public final class RowPrinter {
   private final Decompressor decompressor;
   private final TextBuffer text;
-private boolean lends;
+  private boolean lends;
 
   /** {@code maxRowBytes} bounds both a row's text and its decompressed values. */
   public RowPrinter(Lz4Decompressor lz4, int maxRowBytes) {
@@ -67,7 +67,11 @@ private boolean lends;
     } catch (UndecodableWalException undecodable) {
       throw new UndecodableWalException(
           undecodable.reason(), "in table " + table.qualifiedName() + ", " + undecodable.detail());
-    } finally { if (!lends) { text.clear(); } }
+    } finally {
+      if (!lends) {
+        text.clear();
+      }
+    }
   }
 
   /** Returns where each printed column starts, and then where the last one ends. */

@@ -39,20 +39,20 @@ public final class StoredType {
   private final TextSource textSource;
   private final Printer printer;
 
-/** The same if it is of this kind, which saves a call for each value; otherwise null. */
-private final ValuePrinter simplePrinter;
+  /** The same if it is of this kind, which saves a call for each value; otherwise null. */
+  private final ValuePrinter simplePrinter;
 
-// As in the storage. They are read for every value.
-private final int length;
-private final int alignment;
+  // As in the storage. They are read for every value.
+  private final int length;
+  private final int alignment;
 
   private StoredType(Storage storage, TextSource textSource, Printer printer) {
     this.storage = storage;
     this.textSource = textSource;
     this.printer = printer;
-simplePrinter = printer instanceof ValuePrinter simple ? simple : null;
-length = storage.length();
-alignment = storage.alignment();
+    simplePrinter = printer instanceof ValuePrinter simple ? simple : null;
+    length = storage.length();
+    alignment = storage.alignment();
   }
 
   /** A type whose values can be skipped, but not printed. */

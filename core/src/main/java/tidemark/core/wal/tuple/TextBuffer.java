@@ -1,8 +1,8 @@
 package tidemark.core.wal.tuple;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import tidemark.core.wal.tuple.UndecodableWalException.Reason;
@@ -18,8 +18,10 @@ final class TextBuffer {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle LENGTH = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LENGTH =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** Short texts are written as a whole word, so the array has this much beyond its capacity. */
   private static final int SLACK_BYTES = Long.BYTES;
@@ -74,17 +76,19 @@ final class TextBuffer {
   /** A number that is not negative, with leading zeros up to {@code width} digits. */
   TextBuffer padded(long value, int width) {
     if (value >= EIGHT_DIGITS || width > Long.BYTES) {
-      return padded(value / EIGHT_DIGITS, Math.max(1, width - Long.BYTES)).word(digitsOf(value % EIGHT_DIGITS) | ZEROS, Long.BYTES);
+      return padded(value / EIGHT_DIGITS, Math.max(1, width - Long.BYTES))
+          .word(digitsOf(value % EIGHT_DIGITS) | ZEROS, Long.BYTES);
     }
     long digits = digitsOf(value);
-    int zeros = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - Math.max(1, width));
+    int zeros =
+        Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - Math.max(1, width));
     return word((digits | ZEROS) >>> (Byte.SIZE * zeros), Long.BYTES - zeros);
   }
 
   /**
-   * The eight decimal digits of a number, one in each byte, the first in the lowest. Each step halves
-   * all groups of digits at once, by a multiplication that divides by 100 or 10. So there is no loop,
-   * whose length the processor would have to guess.
+   * The eight decimal digits of a number, one in each byte, the first in the lowest. Each step
+   * halves all groups of digits at once, by a multiplication that divides by 100 or 10. So there is
+   * no loop, whose length the processor would have to guess.
    */
   private static long digitsOf(long value) {
     long fours = value / 10_000 | (value % 10_000) << 32;
@@ -104,7 +108,8 @@ final class TextBuffer {
 
   /** A separator, and then a number below 100 in two digits. */
   TextBuffer pair(char separator, int value) {
-    return word(separator | ('0' + value / 10) << 8 | ('0' + value % 10) << 16, 3); }
+    return word(separator | ('0' + value / 10) << 8 | ('0' + value % 10) << 16, 3);
+  }
 
   static int digitCount(long value) {
     // 1233 / 4096 is about the decimal logarithm of 2.
@@ -114,7 +119,8 @@ final class TextBuffer {
 
   /** One byte as two lowercase hexadecimal digits. */
   TextBuffer hex(int value) {
-    return hex(value, 1); }
+    return hex(value, 1);
+  }
 
   /** The same for up to four bytes, from the lowest on. */
   TextBuffer hex(int value, int count) {
@@ -125,8 +131,6 @@ final class TextBuffer {
     long letters = ((nibbles + 0x0606_0606_0606_0606L) >>> 4) & 0x0101_0101_0101_0101L;
     return word(nibbles + ZEROS + letters * ('a' - '0' - 10), 2 * count);
   }
-
-  
 
   /**
    * Puts the text from {@code start} on in double quotes. Each quote or backslash in it is doubled
@@ -159,12 +163,15 @@ final class TextBuffer {
   }
 
   void endCounted(int start) {
-    LENGTH.set(bytes, start - Integer.BYTES, size - start); }
+    LENGTH.set(bytes, start - Integer.BYTES, size - start);
+  }
 
   /** Not a copy. Later writes leave what it holds so far as it is, until {@link #clear}. */
-byte[] array() { return bytes; }
+  byte[] array() {
+    return bytes;
+  }
 
-byte[] toArray() {
+  byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }
 
@@ -186,6 +193,7 @@ byte[] toArray() {
       throw new UndecodableWalException(
           Reason.TOO_LARGE, "a row's text is longer than " + limit + " bytes");
     }
-    bytes = Arrays.copyOf(bytes, SLACK_BYTES + (int) Math.min(limit, size + 256L + more + size / 2));
+    bytes =
+        Arrays.copyOf(bytes, SLACK_BYTES + (int) Math.min(limit, size + 256L + more + size / 2));
   }
 }

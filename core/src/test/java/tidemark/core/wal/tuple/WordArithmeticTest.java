@@ -22,7 +22,8 @@ class WordArithmeticTest {
       long value = random.nextLong() >>> (1 + random.nextInt(63));
       int width = random.nextInt(24);
       String digits = Long.toString(value);
-      assertThat(take(out.padded(value, width))).isEqualTo("0".repeat(Math.max(0, width - digits.length())) + digits);
+      assertThat(take(out.padded(value, width)))
+          .isEqualTo("0".repeat(Math.max(0, width - digits.length())) + digits);
     }
   }
 
@@ -31,7 +32,9 @@ class WordArithmeticTest {
     for (int i = 0; i < 5000; i++) {
       int value = random.nextInt();
       int count = 1 + random.nextInt(4);
-      assertThat(take(out.hex(value, count))).isEqualTo(HexFormat.of().toHexDigits(Integer.reverseBytes(value)).substring(0, 2 * count));
+      assertThat(take(out.hex(value, count)))
+          .isEqualTo(
+              HexFormat.of().toHexDigits(Integer.reverseBytes(value)).substring(0, 2 * count));
     }
   }
 
@@ -43,7 +46,10 @@ class WordArithmeticTest {
       int from = random.nextInt(bytes.length);
       int length = random.nextInt(bytes.length - from + 1);
       new DatumReader(bytes, from, length, 0).copyUntilEscaped(out);
-      assertThat(take(out)).isEqualTo(new String(bytes, from, length, ISO_8859_1).replaceFirst("(?s)[\\x00-\\x1F\"\\\\].*", ""));
+      assertThat(take(out))
+          .isEqualTo(
+              new String(bytes, from, length, ISO_8859_1)
+                  .replaceFirst("(?s)[\\x00-\\x1F\"\\\\].*", ""));
     }
   }
 

@@ -68,7 +68,8 @@ final class EventQueue {
 
   private final Scope scope;
   private final Queue<Batch> batches = new ArrayDeque<>();
-  private final BlockingQueue<Batch> unprinted = new LinkedBlockingQueue<>(CAPACITY_BYTES / PILE_BYTES);
+  private final BlockingQueue<Batch> unprinted =
+      new LinkedBlockingQueue<>(CAPACITY_BYTES / PILE_BYTES);
   private long queuedBytes;
   private boolean ended;
   private volatile Optional<Supplier<Router>> router = Optional.empty();
@@ -121,7 +122,8 @@ final class EventQueue {
   }
 
   private static SplitEvents.Splitter newSplitter() {
-    return new SplitEvents.Splitter(() -> new RowPrinter(new Lz4Blocks(), LARGEST_ROW_PRINTED_AHEAD_BYTES));
+    return new SplitEvents.Splitter(
+        () -> new RowPrinter(new Lz4Blocks(), LARGEST_ROW_PRINTED_AHEAD_BYTES));
   }
 
   /** See {@link tidemark.node.io.source.Source.Stream#splitAhead}. */
@@ -132,8 +134,12 @@ final class EventQueue {
   /** The producer must then {@link #awaitRoom}. */
   void add(StoredEvents events) {
     Batch batch = new Batch(events);
-    if (enqueue(batch) >= PILE_BYTES && router.isPresent() && unprinted.offer(batch)
-        && (printers == 0 || (printers < MOST_PRINTERS && unprinted.size() >= UNPRINTED_FOR_A_THREAD * printers))) {
+    if (enqueue(batch) >= PILE_BYTES
+        && router.isPresent()
+        && unprinted.offer(batch)
+        && (printers == 0
+            || (printers < MOST_PRINTERS
+                && unprinted.size() >= UNPRINTED_FOR_A_THREAD * printers))) {
       scope.spawn("row printer-" + printers++, this::keepPrinting);
     }
   }
