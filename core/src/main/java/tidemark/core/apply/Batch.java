@@ -61,6 +61,7 @@ public final class Batch {
   private final BatchLimit limit;
   private final LockCount locks = new LockCount();
   private boolean full;
+  private boolean keepsPassing = true;
 
   /** {@code byId} has the catalog's tables. */
   public Batch(Catalog catalog, Map<Integer, Table> byId) {
@@ -91,6 +92,20 @@ public final class Batch {
     steps.clear();
     taken.newestCommit = newestCommit;
     return taken;
+  }
+
+  /** For a replica on which no reader sees an LSN inside a batch; see {@link TableWrites}. */
+  public Batch withoutPassingVersions() {
+    keepsPassing = false;
+    return this;
+  }
+
+  /** Whether it has nothing to write or stage. Arriving at a barrier does not count. */
+  public boolean isEmpty() {
+    return tables.isEmpty()
+        && fragments.isEmpty()
+        && deferred.isEmpty()
+        && steps.stream().allMatch(StagedChanges.Arrive.class::isInstance);
   }
 
   /** Whether a change to this table is within the limit. */
@@ -237,7 +252,8 @@ public final class Batch {
       return 0;
     }
     TableWork work =
-        tables.computeIfAbsent(table.id(), id -> new TableWork(TableBatch.of(table), commit));
+        tables.computeIfAbsent(
+            table.id(), id -> new TableWork(TableBatch.of(table, keepsPassing), commit));
     if (!commit.covers(work.firstCommit())) {
       tables.put(table.id(), new TableWork(work.rows(), commit));
     }

@@ -32,7 +32,10 @@ final class KeyedBatch implements TableBatch {
   private final KeyNumbers numbers = new KeyNumbers(this::key);
   private final PackedVersions passing = new PackedVersions();
 
-  KeyedBatch(Table table) {
+  private final boolean keepsPassing;
+
+  KeyedBatch(Table table, boolean keepsPassing) {
+    this.keepsPassing = keepsPassing;
     this.table = table;
   }
 
@@ -57,7 +60,7 @@ final class KeyedBatch implements TableBatch {
     }
     Tuple before = latest.row(number);
     // A version that its own transaction replaced was never visible to anyone.
-    boolean wasCommitted = !latest.from(number).equals(commit);
+    boolean wasCommitted = keepsPassing && !latest.from(number).equals(commit);
     if (exists && wasCommitted) {
       passing.add(before, latest.from(number), commit);
     } else if (stored.get(number) && wasCommitted) {

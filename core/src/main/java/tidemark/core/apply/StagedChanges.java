@@ -25,7 +25,7 @@ public interface StagedChanges {
    * @param rolledBack changes with this savepoint or a higher one have been undone
    */
   record Staged(long number, int rolledBack, byte[] encoded) {
-    List<Change> changes() {
+    public List<Change> changes() {
       List<Change> changes = Change.readAll(new ByteReader("a staged chunk", encoded));
       changes.removeIf(change -> change.savepoint() >= rolledBack);
       return changes;
@@ -69,6 +69,9 @@ public interface StagedChanges {
 
   BarrierState barrierState(long barrier);
 
+  /** A worker is about to apply the chunks of this capture attempt's stream. */
+  default void reachCommit(long attempt, long stream, Lsn commit) {}
+
   default StoredTags tags() {
     return StoredTags.NONE;
   }
@@ -103,6 +106,9 @@ public interface StagedChanges {
 
   /** Copies the current row with this key, and keeps it until {@code commit} is published. */
   record HandOver(Table table, Tuple key, long handover, TimedLsn commit) implements Step {}
+
+  /** On real tables: gives the row with the old key the new row's key and values. */
+  record Move(int table, Tuple oldKey, Tuple row, long handover) implements Step {}
 
   /** Tells the new key's channel not to wait for a row, since this server has closed its table. */
   record LoseHandover(long handover, Lsn commit) implements Step {}

@@ -9,7 +9,11 @@ import tidemark.core.schema.Table;
 /** Folds a table's changes, in order, into writes that set-based SQL can make all at once. */
 sealed interface TableBatch permits KeyedBatch, KeylessBatch {
   static TableBatch of(Table table) {
-    return table.isKeyless() ? new KeylessBatch(table) : new KeyedBatch(table);
+    return of(table, true);
+  }
+
+  static TableBatch of(Table table, boolean keepsPassing) {
+    return table.isKeyless() ? new KeylessBatch(table) : new KeyedBatch(table, keepsPassing);
   }
 
   /** Returns how many bytes were copied into the change's kept columns. */

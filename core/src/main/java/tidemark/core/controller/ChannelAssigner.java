@@ -218,7 +218,8 @@ final class ChannelAssigner {
           for (CopyState copy : site.copies()) {
             List<String> names =
                 copy.phase() == CopyPhase.BUILDING ? List.of() : nodes.get(copy.spec());
-            wanted.put(copy, names.stream().map(latest::get).toList());
+            int most = site.spec().publishesByCommit() ? 1 : names.size();
+            wanted.put(copy, names.stream().limit(most).map(latest::get).toList());
           }
         });
     return new Plan(wanted, List.copyOf(links.values()));

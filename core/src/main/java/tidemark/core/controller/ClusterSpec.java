@@ -38,8 +38,20 @@ public record ClusterSpec(
    *
    * @param heads zero if it is a single server, which readers connect to directly
    * @param copies every copy of every shard, shard by shard
+   * @param publishesByCommit whether it has real tables. One apply node then writes all channels in
+   *     one transaction, whose commit publishes them; see {@link CommitLimit}.
    */
-  public record Site(String name, int heads, List<Copy> copies, boolean waitsForClosedTables) {
+  public record Site(
+      String name,
+      int heads,
+      List<Copy> copies,
+      boolean waitsForClosedTables,
+      boolean publishesByCommit) {
+    /** A site on which the gate publishes. */
+    public Site(String name, int heads, List<Copy> copies, boolean waitsForClosedTables) {
+      this(name, heads, copies, waitsForClosedTables, false);
+    }
+
     public int shards() {
       return copies.get(0).shard().count();
     }

@@ -14,6 +14,7 @@ import tidemark.core.gate.GateHistory;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
 
@@ -95,6 +96,14 @@ final class ClusterState {
   AssignmentLimit limitOf(Assignment assignment) {
     CopyState copy = copy(assignment.copy());
     SiteState site = site(copy.site());
+    List<QueueEnd> ends = assignment.channels().stream().map(watermarks::end).toList();
+    if (site.spec().publishesByCommit()) {
+      // Its channels are always in step.
+      TimedLsn granted =
+          copy.phase() == CopyPhase.FOLLOWING ? copy.commitLimit().granted() : TimedLsn.ZERO;
+      return new AssignmentLimit(
+          assignment, granted.min(watermarks.gateOf(site.spec())), TimedLsn.MAX, Lsn.MAX, ends);
+    }
     Lsn base = site.inStepBase(copy);
     TimedLsn byArrival = new TimedLsn(gateHistory.limit(base), Long.MAX_VALUE);
     return new AssignmentLimit(
@@ -102,7 +111,7 @@ final class ClusterState {
         watermarks.gateOf(site.spec()),
         site.applyLimit(copy).floor(byArrival),
         spec.skew().micros() == MaxSkew.UNLIMITED.micros() ? Lsn.MAX : base,
-        assignment.channels().stream().map(watermarks::end).toList());
+        ends);
   }
 
   RecoveryPolicy recoveryPolicy(long nowNanos) {

@@ -1,5 +1,6 @@
 package tidemark.core.controller;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class Controller {
   private final ChannelAssigner assigner;
   private final OperatorPause pause;
   private final Map<String, CopyPublisher> copyPublishers = new LinkedHashMap<>();
+  private final List<CopyPublisher> publishingByCommit = new ArrayList<>();
   private final Map<String, CopyBuilder> builders = new LinkedHashMap<>();
   private final Map<String, HeadPublisher> headPublishers = new LinkedHashMap<>();
 
@@ -42,6 +44,9 @@ public final class Controller {
       }
       for (CopyState copy : site.copies()) {
         copyPublishers.put(copy.name(), new CopyPublisher(cluster, site, copy));
+        if (site.spec().publishesByCommit()) {
+          publishingByCommit.add(copyPublishers.get(copy.name()));
+        }
         builders.put(copy.name(), new CopyBuilder(cluster, site, copy, nowNanos));
       }
     }
@@ -67,6 +72,7 @@ public final class Controller {
       record(event, step);
       reviewAll(step);
     }
+    publishingByCommit.forEach(publisher -> publisher.raiseCommitLimit(step));
     cluster.leadership().requestWhatIsWanted(step);
     return step.actions();
   }
@@ -209,6 +215,8 @@ public final class Controller {
       cluster.watermarks().vouchFor(vouched.madeAt());
     } else if (event instanceof Event.UnwaitedRestored restored) {
       cluster.site(restored.site()).restoreUnwaited(restored.lsn());
+    } else if (event instanceof Event.RolesRecorded) {
+      copyPublishers.values().forEach(publisher -> publisher.rolesRecorded(step));
     } else if (event instanceof Event.HoldLifted) {
       cluster.watermarks().liftHold();
       step.applyLimitsChanged();

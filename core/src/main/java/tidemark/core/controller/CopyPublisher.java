@@ -89,6 +89,22 @@ final class CopyPublisher {
     }
   }
 
+  /** The source's roles may have changed, and no later commit may be published without them. */
+  void rolesRecorded(Step step) {
+    if (site.spec().publishesByCommit()) {
+      copy.commitLimit().requireRoles();
+      advance(step);
+    }
+  }
+
+  /** Follows every event, since most can move the gate or the apply node. */
+  void raiseCommitLimit(Step step) {
+    if (connected && !outdated && copy.raiseCommitLimit(cluster.watermarks().gateOf(site.spec()))) {
+      site.proposedToReaders(copy.commitLimit().granted());
+      step.applyLimitsChanged();
+    }
+  }
+
   /** Starts the most urgent action, if the session is free. */
   void advance(Step step) {
     outdated |= copy.isBeingRebuilt() && (connected || busy);
@@ -123,7 +139,8 @@ final class CopyPublisher {
     boolean withCursors = step.since(cursorsNanos) >= CURSORS_NANOS && copy.takeCursorsMoved();
     boolean mayBeDue = newProgress || step.since(lastActionNanos) >= CURSORS_NANOS;
     newProgress = false;
-    if (withCursors || (mayBeDue && copy.isPublishDue())) {
+    if (withCursors || copy.commitLimit().awaitsRoles() || (mayBeDue && copy.isPublishDue())) {
+      copy.commitLimit().deliveryBegan();
       cursorsNanos = withCursors ? step.now() : cursorsNanos;
       PublishProposal proposal = copy.propose();
       revealing = Optional.of(proposal.to()).filter(this::mayRevealAtOnce);
@@ -210,6 +227,7 @@ final class CopyPublisher {
 
   private void succeeded(CopyEvent.Answer answer, Step step) {
     if (answer instanceof CopyEvent.Published published) {
+      copy.commitLimit().deliveryEnded();
       boolean moved = !published.consistent().equals(copy.consistent());
       if (published.cursors().isPresent()) {
         copy.cursorsRead(published.cursors().get(), cluster.watermarks(), step.now());
@@ -246,6 +264,10 @@ final class CopyPublisher {
     revealed = Optional.empty();
     cursorsNanos = step.now();
     copy.connected(found, step.now());
+    if (site.spec().publishesByCommit()) {
+      copy.commitLimit().requireRoles();
+      step.applyLimitsChanged();
+    }
     consistentLsnMoved(step);
     if (found.current()) {
       becameCurrent(step);

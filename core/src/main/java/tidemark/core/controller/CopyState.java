@@ -31,6 +31,7 @@ final class CopyState {
   private final ClusterSpec.Copy spec;
   private final List<Integer> channels;
   private final ProgressWatchdog watchdog;
+  private final CommitLimit commitLimit = new CommitLimit();
   private final Map<Integer, ChannelProblem> problems = new TreeMap<>();
 
   /** For each assignment, by its first channel, the count of commits that it last reported. */
@@ -156,6 +157,20 @@ final class CopyState {
 
   ProgressWatchdog watchdog() {
     return watchdog;
+  }
+
+  /**
+   * It counts only if the site {@linkplain ClusterSpec.Site#publishesByCommit publishes by commit}.
+   */
+  CommitLimit commitLimit() {
+    return commitLimit;
+  }
+
+  /** Returns whether it has risen. It counts as proposed from now on. */
+  boolean raiseCommitLimit(TimedLsn gate) {
+    boolean hasRisen = commitLimit.raise(gate, consistent.max(publisher.lowestHint()));
+    highestProposed = highestProposed.max(commitLimit.granted().lsn());
+    return hasRisen;
   }
 
   CopyPhase phase() {

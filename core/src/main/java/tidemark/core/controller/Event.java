@@ -29,6 +29,7 @@ public sealed interface Event
         Event.PauseConfirmed,
         Event.QueuesVouchedFor,
         Event.UnwaitedRestored,
+        Event.RolesRecorded,
         Event.Resumed,
         Event.HoldLifted {
   /**
@@ -108,6 +109,9 @@ public sealed interface Event
 
   /** What {@link Action.StoreUnwaited} has stored in an earlier term, or the queues began with. */
   record UnwaitedRestored(String site, Lsn lsn) implements Event {}
+
+  /** The source's roles may have changed. It comes before the watermarks of any later commit. */
+  record RolesRecorded() implements Event {}
 
   /** From {@code tidemark resume}, after the stored pause has been removed. */
   record Resumed() implements Event {}

@@ -30,8 +30,20 @@ public final class FrameCache {
   /** The capture attempt that has made all of its frames. */
   private long attempt;
 
+  private final boolean servesTentativeBatches;
+
   public FrameCache(long capacityBytes) {
+    this(capacityBytes, true);
+  }
+
+  private FrameCache(long capacityBytes, boolean servesTentativeBatches) {
     this.capacityBytes = capacityBytes;
+    this.servesTentativeBatches = servesTentativeBatches;
+  }
+
+  /** One that is only asked for {@link #takeDurable}, and so need not decode its frames. */
+  public static FrameCache ofDurableFrames(long capacityBytes) {
+    return new FrameCache(capacityBytes, false);
   }
 
   public long capacityBytes() {
@@ -39,7 +51,7 @@ public final class FrameCache {
   }
 
   public void put(Frame frame) {
-    Entry entry = new Entry(frame, isPlain(frame));
+    Entry entry = new Entry(frame, servesTentativeBatches && isPlain(frame));
     synchronized (this) {
       if (entries.isEmpty() || frame.attempt() > attempt) {
         clear();

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
@@ -16,6 +18,7 @@ import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.gate.MaxSkew;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schedule.FrameCache;
 import tidemark.core.schedule.Scheduler;
@@ -23,6 +26,7 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.Layout;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Retry;
@@ -38,6 +42,9 @@ import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.follow.EarlyGrants;
+import tidemark.node.role.apply.tables.BatchLoop;
+import tidemark.node.role.apply.tables.Destination;
+import tidemark.node.role.apply.tables.FrameSource;
 import tidemark.node.role.apply.write.ApplySession;
 import tidemark.node.role.apply.write.LargeItemPermit;
 import tidemark.node.role.apply.write.MovedRowFetcher;
@@ -63,10 +70,19 @@ final class ApplyAssignment implements AutoCloseable {
     }
   }
 
+  /**
+   * What applies the channels in the site's layout: it takes limits, and reports under an epoch.
+   */
+  private record Running(
+      ObjIntConsumer<AssignmentLimit> limits, LongFunction<AssignmentProgress> reports) {}
+
   private final Resources resources;
   private final Scope scope = new Scope();
-  private volatile Optional<SchedulerDriver> scheduler = Optional.empty();
+  private volatile Optional<Running> running = Optional.empty();
   private volatile AssignmentLimit latest;
+
+  /** The term of the gate that has sent {@link #latest}. */
+  private int gateTerm;
 
   /**
    * The configuration when the connections were opened. A change of other sites leaves them open.
@@ -80,8 +96,9 @@ final class ApplyAssignment implements AutoCloseable {
    */
   private TimedLsn ceiling = TimedLsn.MAX;
 
-  ApplyAssignment(Scope parent, Resources resources, AssignmentLimit first) {
+  ApplyAssignment(Scope parent, Resources resources, AssignmentLimit first, int gateTerm) {
     this.resources = resources;
+    this.gateTerm = gateTerm;
     latest = first;
     begunWith = resources.config();
     scope.spawn(
@@ -112,13 +129,14 @@ final class ApplyAssignment implements AutoCloseable {
         && placed.connections() == other.connections();
   }
 
-  synchronized void setApplyLimit(AssignmentLimit limit) {
+  synchronized void setApplyLimit(AssignmentLimit limit, int term) {
     latest = limit;
-    scheduler.ifPresent(running -> running.setApplyLimit(limit.cappedAt(ceiling)));
+    gateTerm = term;
+    running.ifPresent(it -> it.limits().accept(limit.cappedAt(ceiling), term));
   }
 
   Optional<AssignmentProgress> progressReport() {
-    return scheduler.map(running -> running.progressReport(latest.assignment().epoch()));
+    return running.map(it -> it.reports().apply(latest.assignment().epoch()));
   }
 
   private void work(Scope run) throws IOException, SQLException, InterruptedException {
@@ -130,17 +148,7 @@ final class ApplyAssignment implements AutoCloseable {
     Copy copy = begunWith.copy(placement.copy());
     Replica replica =
         new Replica(resources.config(), copy, resources.setup().id(), resources.setup().queues());
-    MovedRowFetcher movedRows =
-        run.own(
-            new MovedRowFetcher(
-                resources.config(),
-                copy,
-                other ->
-                    StoredAdmissions.isOfThePresent(
-                        resources.admissions(), other, resources.setup())));
-    SchemaChangeBarriers barriers =
-        new SchemaChangeBarriers(resources.config(), copy, EarlyGrants::of);
-    ReplicaBackends backends = new ReplicaBackends(run, replica, barriers);
+    ReplicaBackends backends = new ReplicaBackends(run, replica);
     backends.endZombies(placement.epoch());
     // Queues that were restored with the source may fit the cursors of some of its channels.
     Admissions admissions = resources.admissions().get();
@@ -153,9 +161,75 @@ final class ApplyAssignment implements AutoCloseable {
     }
     new ReceiptCheck(resources.config(), resources.setup())
         .awaitReturn(resources.admissions(), copy, backends.installation());
+    if (copy.layout() == Layout.TABLES) {
+      applyToTables(run, placement, replica, backends);
+    } else {
+      applyToVersions(run, placement, replica, backends);
+    }
+  }
+
+  private long cacheBytes(Assignment placement) {
+    return Scheduler.cacheBytes(
+        placement.channels().size(), PUSHED_BYTES / begunWith.copies().size());
+  }
+
+  /** What the copy has published from the present queues, given its consistent LSN. */
+  private Lsn publishedFromQueues(TimedLsn found) {
+    return resources.setup().madeAt().covers(found.lsn()) ? Lsn.ZERO : found.lsn();
+  }
+
+  private void receivePushes(Scope run, List<FramePushLinks.Target> channels, Runnable pushed) {
+    FramePushLinks pushes = new FramePushLinks(resources.setup().queues(), channels, pushed);
+    resources
+        .live()
+        .keepRunning(run, now -> now.membersWith(NodeConfig.Role.CAPTURE), pushes::keep);
+  }
+
+  private void applyToTables(
+      Scope run, Assignment placement, Replica replica, ReplicaBackends backends)
+      throws IOException, SQLException, InterruptedException {
+    List<FrameSource> sources =
+        placement.channels().stream()
+            .map(
+                id ->
+                    new FrameSource(
+                        id,
+                        new QueueReader(resources.ledgers(), id),
+                        FrameCache.ofDurableFrames(cacheBytes(placement))))
+            .toList();
+    BatchLoop loop =
+        new BatchLoop(
+            run, new Destination(begunWith, replica, placement), sources, resources.progressed());
+    synchronized (this) {
+      running = Optional.of(new Running(loop::setLimit, loop::progressReport));
+      setApplyLimit(latest, gateTerm);
+    }
+    receivePushes(
+        run,
+        sources.stream()
+            .map(each -> new FramePushLinks.Target(each.channel(), each.cache(), each::isNearEnd))
+            .toList(),
+        loop::framesPushed);
+    run.spawn("apply-leader", () -> loop.run(this::publishedFromQueues));
+    loop.keepWatching(backends);
+  }
+
+  private void applyToVersions(
+      Scope run, Assignment placement, Replica replica, ReplicaBackends backends)
+      throws SQLException, InterruptedException {
+    Copy copy = begunWith.copy(placement.copy());
+    MovedRowFetcher movedRows =
+        run.own(
+            new MovedRowFetcher(
+                resources.config(),
+                copy,
+                other ->
+                    StoredAdmissions.isOfThePresent(
+                        resources.admissions(), other, resources.setup())));
+    SchemaChangeBarriers barriers =
+        new SchemaChangeBarriers(resources.config(), copy, EarlyGrants::of);
     TimedLsn found = backends.consistent();
-    long cacheBytes =
-        Scheduler.cacheBytes(placement.channels().size(), PUSHED_BYTES / begunWith.copies().size());
+    long cacheBytes = cacheBytes(placement);
     List<AssignedChannel> channels =
         placement.channels().stream()
             .map(
@@ -163,22 +237,23 @@ final class ApplyAssignment implements AutoCloseable {
                     new AssignedChannel(
                         id, new QueueReader(resources.ledgers(), id), new FrameCache(cacheBytes)))
             .toList();
-    if (!resources.setup().madeAt().covers(found.lsn())) {
-      channels.forEach(channel -> channel.published = found.lsn());
-    }
+    channels.forEach(channel -> channel.published = publishedFromQueues(found));
     SchedulerDriver fresh =
         new SchedulerDriver(
             resources, placement, channels, () -> barriers.current().tables().size());
     run.spawn("apply timer", fresh::runTimer);
     synchronized (this) {
-      scheduler = Optional.of(fresh);
+      running =
+          Optional.of(
+              new Running((limit, term) -> fresh.setApplyLimit(limit), fresh::progressReport));
       setCeiling(resources.config().apply().skew().limit(found));
     }
-    FramePushLinks pushes =
-        new FramePushLinks(resources.setup().queues(), channels, fresh::framesPushed);
-    resources
-        .live()
-        .keepRunning(run, now -> now.membersWith(NodeConfig.Role.CAPTURE), pushes::keep);
+    receivePushes(
+        run,
+        channels.stream()
+            .map(each -> new FramePushLinks.Target(each.id, each.frameCache, each::isNearEnd))
+            .toList(),
+        fresh::framesPushed);
     List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
     RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
     LockPool locks = backends.newLockPool(channels.size());
@@ -204,7 +279,7 @@ final class ApplyAssignment implements AutoCloseable {
 
   private synchronized void setCeiling(TimedLsn next) {
     ceiling = next;
-    setApplyLimit(latest);
+    setApplyLimit(latest, gateTerm);
   }
 
   /**

@@ -63,7 +63,7 @@ public final class ApplyRole {
             new Message.ApplyHello(self.name(), queues),
             (scope, link, welcome) -> {
               if (welcome.queues() == queues) {
-                followApplyLimits(role, scope, link, resources);
+                followApplyLimits(role, scope, link, resources, welcome.term());
               }
               role.fail(new IOException("the queues have been recreated"));
             })
@@ -71,7 +71,7 @@ public final class ApplyRole {
     try {
       for (; ; Thread.sleep(ORPHANED.toMillis() / 10)) {
         if (System.nanoTime() - lastLimitNanos > ORPHANED.toNanos()) {
-          take(role, resources, List.of());
+          take(role, resources, List.of(), 0);
         }
       }
     } finally {
@@ -80,14 +80,14 @@ public final class ApplyRole {
   }
 
   private void followApplyLimits(
-      Scope role, Scope scope, NodeLink link, ApplyAssignment.Resources resources)
+      Scope role, Scope scope, NodeLink link, ApplyAssignment.Resources resources, int gateTerm)
       throws IOException {
     scope.spawn(
         "reporting progress", () -> link.keepSending(resources.progressed(), this::progressReport));
     while (true) {
       if (link.receive(Message.class) instanceof Message.ApplyLimits applyLimits) {
         lastLimitNanos = System.nanoTime();
-        take(role, resources, applyLimits.assignments());
+        take(role, resources, applyLimits.assignments(), gateTerm);
       }
     }
   }
@@ -98,7 +98,7 @@ public final class ApplyRole {
   }
 
   private synchronized void take(
-      Scope role, ApplyAssignment.Resources resources, List<AssignmentLimit> all) {
+      Scope role, ApplyAssignment.Resources resources, List<AssignmentLimit> all, int gateTerm) {
     if (role.hasEnded()) {
       return;
     }
@@ -114,8 +114,8 @@ public final class ApplyRole {
           .filter(assignment -> assignment.works(limit.assignment()))
           .findAny()
           .ifPresentOrElse(
-              assignment -> assignment.setApplyLimit(limit),
-              () -> assignments.add(new ApplyAssignment(role, resources, limit)));
+              assignment -> assignment.setApplyLimit(limit, gateTerm),
+              () -> assignments.add(new ApplyAssignment(role, resources, limit, gateTerm)));
     }
   }
 

@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Frame;
+import tidemark.core.schedule.FrameCache;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Scope;
@@ -26,14 +28,17 @@ final class FramePushLinks {
   /** How soon a channel that has caught up asks for frames again. */
   private static final long BEHIND_MILLIS = 25;
 
+  /** A channel's cache, and whether the channel has come close enough to the newest frames. */
+  record Target(int id, FrameCache cache, BooleanSupplier isNearEnd) {}
+
   private final long queues;
-  private final Map<Integer, AssignedChannel> channels;
+  private final Map<Integer, Target> channels;
   private final Runnable pushed;
 
-  FramePushLinks(long queues, List<AssignedChannel> channels, Runnable pushed) {
+  FramePushLinks(long queues, List<Target> channels, Runnable pushed) {
     this.pushed = pushed;
     this.queues = queues;
-    this.channels = channels.stream().collect(Collectors.toMap(each -> each.id, each -> each));
+    this.channels = channels.stream().collect(Collectors.toMap(each -> each.id(), each -> each));
   }
 
   void keep(Scope scope, Config config) {
@@ -51,7 +56,7 @@ final class FramePushLinks {
    */
   private void keepCalling(Config config, NodeConfig capture) throws InterruptedException {
     for (; ; Thread.sleep(PAUSE_MILLIS)) {
-      Set<AssignedChannel> fed = ConcurrentHashMap.newKeySet();
+      Set<Target> fed = ConcurrentHashMap.newKeySet();
       try (Scope scope = new Scope()) {
         scope.runInterruptibly("receiving frames", () -> listen(scope, config, capture, fed));
       } catch (InterruptedException e) {
@@ -60,12 +65,12 @@ final class FramePushLinks {
         LOG.debug("no pushed frames from {}", capture.name(), e);
       } finally {
         // The queues may come back from an old disk, and then have other frames at these indexes.
-        fed.forEach(channel -> channel.frameCache.clear());
+        fed.forEach(channel -> channel.cache().clear());
       }
     }
   }
 
-  private void listen(Scope scope, Config config, NodeConfig capture, Set<AssignedChannel> fed)
+  private void listen(Scope scope, Config config, NodeConfig capture, Set<Target> fed)
       throws IOException {
     NodeLink link = NodeLink.connect(scope, config, capture);
     link.send(new Message.PushHello(queues));
@@ -73,9 +78,9 @@ final class FramePushLinks {
     scope.spawn("asking for frames", () -> keepAsking(link));
     while (true) {
       for (Frame frame : link.receive(Message.PushedFrames.class).frames()) {
-        AssignedChannel channel = channels.get(frame.queue());
+        Target channel = channels.get(frame.queue());
         fed.add(channel);
-        channel.frameCache.put(frame);
+        channel.cache().put(frame);
       }
       pushed.run();
     }
@@ -86,8 +91,8 @@ final class FramePushLinks {
     while (true) {
       List<Integer> wanted =
           channels.values().stream()
-              .filter(AssignedChannel::isNearEnd)
-              .map(each -> each.id)
+              .filter(each -> each.isNearEnd().getAsBoolean())
+              .map(each -> each.id())
               .toList();
       link.send(new Message.WantedChannels(wanted));
       Thread.sleep(

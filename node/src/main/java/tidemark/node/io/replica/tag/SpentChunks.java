@@ -24,7 +24,7 @@ public final class SpentChunks {
         .formatted(CHANNEL, condition);
   }
 
-  static void collect(Session session) throws SQLException {
+  public static void collect(Session session) throws SQLException {
     String some =
         """
         WITH gone AS (

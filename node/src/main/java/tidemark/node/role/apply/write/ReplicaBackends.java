@@ -13,7 +13,6 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.LockHolders;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.LockBudget;
-import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.view.DemotedRole;
 
 /** Looks at, and ends, the replica's server processes. */
@@ -25,16 +24,17 @@ public final class ReplicaBackends {
   private static final long OWNERS_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Session session;
-  private final SchemaChangeBarriers barriers;
   private boolean ownsViews;
   private long ownedNanos = System.nanoTime();
 
-  public ReplicaBackends(Scope scope, Replica replica, SchemaChangeBarriers barriers)
-      throws SQLException, CopyNotBuiltException {
-    this.barriers = barriers;
+  public ReplicaBackends(Scope scope, Replica replica) throws SQLException, CopyNotBuiltException {
     session = replica.openForKeys(scope, "watch");
     session.execute("RESET enable_seqscan; RESET enable_hashjoin");
     ownsViews = new DemotedRole(session).takeViewsBack();
+  }
+
+  public Session session() {
+    return session;
   }
 
   public Installation installation() {
@@ -65,10 +65,9 @@ public final class ReplicaBackends {
   }
 
   /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
-  public Optional<Delay> explain(int pid) throws SQLException {
+  public Optional<Delay> explain(int pid, Optional<String> currentChange) throws SQLException {
     Optional<String> holders = LockHolders.of(session, pid);
-    Optional<String> change =
-        barriers.currentChange().map(what -> "a schema change (" + what + ") is ");
+    Optional<String> change = currentChange.map(what -> "a schema change (" + what + ") is ");
     ChannelProblem.Kind kind =
         change.isPresent() ? ChannelProblem.Kind.SCHEMA_CHANGE : ChannelProblem.Kind.OTHER;
     if (holders.isEmpty()) {

@@ -210,6 +210,9 @@ public final class CopyConnection {
       session.unmarkCurrent();
     }
     highest = highest.max(first.consistent().lsn());
+    if (ClusterSpecs.of(site).publishesByCommit()) {
+      session.leavePublishingToCommits();
+    }
     term.roles().catchUp();
     session.takeRolesFrom(term.roles()::latest);
     controller.post(

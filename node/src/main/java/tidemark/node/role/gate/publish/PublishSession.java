@@ -55,9 +55,11 @@ public final class PublishSession {
       "EXISTS (SELECT FROM tidemark_data.setup WHERE queues = ? FOR SHARE)";
 
   private static final int PERMISSION_POLLS = 50;
-  private static final String PUBLISH = statement("");
-  private static final String CHECKPOINT =
-      statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
+  private static final String PUBLISH = statement("publish.sql", "");
+  private static final String CURSORS = CURSOR.formatted("frames") + CURSOR.formatted("bytes");
+  private static final String CHECKPOINT = statement("publish.sql", CURSORS);
+  private static final String OBSERVE = statement("observe.sql", "");
+  private static final String OBSERVE_CURSORS = statement("observe.sql", CURSORS);
 
   private static final String REVEAL =
       Sql.template(PublishSession.class, "reveal.sql", Map.of("allowed", ALLOWED));
@@ -76,6 +78,7 @@ public final class PublishSession {
   private Optional<SingleServer> definitions = Optional.empty();
   private int gateTerm;
   private boolean needsPermission;
+  private boolean onlyObserves;
   private long catalogNumber = -1;
   private TimedLsn shown = TimedLsn.ZERO;
   private Lsn lastWhole = Lsn.ZERO;
@@ -208,8 +211,19 @@ public final class PublishSession {
     return definitions.isPresent() ? definitions.get().publish(statement, roles) : statement.run();
   }
 
+  /**
+   * For a site whose apply node publishes by its commits, once this session has stored its term.
+   * From now on a proposal only delivers the roles, and reads where the server stands.
+   */
+  void leavePublishingToCommits() {
+    onlyObserves = true;
+  }
+
   /** Returns the LSN that readers now see. */
   public TimedLsn reveal(TimedLsn whole) throws SQLException {
+    if (onlyObserves) {
+      return publish(PublishProposal.NONE);
+    }
     return withDefinitions(
             () ->
                 session.first(
@@ -230,7 +244,10 @@ public final class PublishSession {
   /** See {@link tidemark.core.controller.CopyAction.Publish}. */
   TimedLsn publish(PublishProposal proposal, boolean reveal) throws SQLException {
     return withDefinitions(
-            () -> session.first(PUBLISH, this::published, parameters(proposal, reveal)))
+            () ->
+                onlyObserves
+                    ? session.first(OBSERVE, this::published, queues)
+                    : session.first(PUBLISH, this::published, parameters(proposal, reveal)))
         .orElseThrow(PublishSession::unpublishable);
   }
 
@@ -239,11 +256,13 @@ public final class PublishSession {
     return withDefinitions(
             () ->
                 session.first(
-                    CHECKPOINT,
+                    onlyObserves ? OBSERVE_CURSORS : CHECKPOINT,
                     row ->
                         new Checkpoint(
                             published(row), new QueueCursors(numbers(row, 8), numbers(row, 9))),
-                    parameters(proposal, reveal, channels, channels)))
+                    onlyObserves
+                        ? new Object[] {channels, channels, queues}
+                        : parameters(proposal, reveal, channels, channels)))
         .orElseThrow(PublishSession::unpublishable);
   }
 
@@ -466,10 +485,10 @@ public final class PublishSession {
         "the copy is being rebuilt, or is still held as a site that waits", "40001");
   }
 
-  private static String statement(String cursors) {
+  private static String statement(String file, String cursors) {
     return Sql.template(
         PublishSession.class,
-        "publish.sql",
+        file,
         Map.of("allowed", ALLOWED, "cursors", cursors, "quarantine", QuarantineTable.FINGERPRINT));
   }
 

@@ -4,6 +4,7 @@ import tidemark.core.controller.CatalogVersion;
 import tidemark.core.controller.ClusterSpec;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Layout;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.bootstrap.setup.Setup;
@@ -41,7 +42,8 @@ public final class ClusterSpecs {
                     new ClusterSpec.Copy(
                         copy.name(), copy.shard(), copy.uri().keywords().getOrDefault("host", "")))
             .toList(),
-        site.waitsForClosedTables());
+        site.waitsForClosedTables(),
+        site.layout() == Layout.TABLES);
   }
 
   /** Only a head needs the fingerprint, which costs a hash of every table. */

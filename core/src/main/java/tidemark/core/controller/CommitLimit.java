@@ -1,0 +1,59 @@
+package tidemark.core.controller;
+
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * How far an apply node may commit on a site of real tables.
+ *
+ * <p>There a commit publishes, so to send a limit is to propose that LSN, and all that the gate
+ * does before it publishes has to come first: its session has checked the server, and has delivered
+ * the source's latest roles. A server that restarts must reach every limit that was sent before it
+ * may answer. So the limit stays within a second's work of the apply node, however long the
+ * backlog.
+ */
+final class CommitLimit {
+  /** Several batches of a backlog, so that the next is never held up by the gate. */
+  static final long WINDOW_BYTES = 256L << 20;
+
+  /** Never falls. */
+  private TimedLsn granted = TimedLsn.ZERO;
+
+  /** Counts the reasons to deliver roles: each change of theirs, and each new session. */
+  private long rolesWanted;
+
+  private long rolesUnderWay;
+  private long rolesDelivered;
+
+  TimedLsn granted() {
+    return granted;
+  }
+
+  void requireRoles() {
+    rolesWanted++;
+  }
+
+  boolean awaitsRoles() {
+    return rolesDelivered < rolesWanted;
+  }
+
+  /** The gate's session begins an action that delivers the latest roles. */
+  void deliveryBegan() {
+    rolesUnderWay = rolesWanted;
+  }
+
+  void deliveryEnded() {
+    rolesDelivered = rolesUnderWay;
+  }
+
+  /** Returns whether it has risen. {@code written} is how far the apply node has come. */
+  boolean raise(TimedLsn gate, TimedLsn written) {
+    Lsn edge = new Lsn(written.lsn().bits() + WINDOW_BYTES);
+    TimedLsn next = gate.min(new TimedLsn(edge, written.micros()));
+    if (awaitsRoles() || !next.covers(granted) || next.equals(granted)) {
+      return false;
+    }
+    granted = next;
+    return true;
+  }
+}

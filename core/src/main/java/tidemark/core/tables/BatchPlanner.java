@@ -1,0 +1,371 @@
+package tidemark.core.tables;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tidemark.core.Invariant;
+import tidemark.core.apply.AwaitedRow;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.StagedChanges.Barrier;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.log.Tuple;
+
+/**
+ * Cuts all channels of a site into batches and jobs.
+ *
+ * <p>A batch first gets a target: the gate, or less if the frames in memory do not reach so far, or
+ * are too many. Each job takes every channel closer to it, and the one with which all have reached
+ * it ends the batch. A job also ends at a barrier, and before a channel reads back what it has
+ * written, so nothing is folded across either.
+ */
+public final class BatchPlanner {
+  /** Of a part that is larger than a batch should be, a job takes so many times that size. */
+  private static final int OVERSIZE = 2;
+
+  /** A channel that holds more than this of one body is reading a large row. */
+  private static final long LARGE_BODY_BYTES = 2L * Frame.MAX_BODY_BYTES;
+
+  /** Reads what the leader's transaction has staged, including all jobs so far. */
+  @FunctionalInterface
+  public interface Stage {
+    /** See {@link StagedChanges#nextChunk}. */
+    Optional<StagedChanges.Staged> nextChunk(int channel, long stream, long after);
+  }
+
+  /** Runs independent tasks, on any threads, and returns when all have ended. */
+  @FunctionalInterface
+  public interface Spread {
+    Spread IN_TURN = tasks -> tasks.forEach(Runnable::run);
+
+    void runAll(List<Runnable> tasks);
+  }
+
+  /**
+   * What the replica has.
+   *
+   * @param channels the progress of each, in the order of their numbers
+   * @param published what it has published from the present queues
+   */
+  public record Start(
+      List<ChannelProgress> channels, TimedLsn consistent, Lsn published, SiteSchema schema) {}
+
+  /**
+   * What the site asks of its batches.
+   *
+   * @param endsBatch the barriers whose commit a batch must end with, as that of a cut-off
+   */
+  public record Rules(boolean waitsForClosedTables, Predicate<Barrier> endsBatch) {}
+
+  private final List<ChannelFeed> feeds = new ArrayList<>();
+
+  /** See {@link tidemark.core.apply.Worker#forRealTables}. */
+  private final Map<Long, Tuple> leavingKeys = new HashMap<>();
+
+  private final Rules rules;
+  private final BatchBounds bounds;
+  private final EarlyWrites early;
+  private SiteSchema schema;
+
+  /** See {@link Job#stream}. */
+  private Optional<OpenStream> stream = Optional.empty();
+
+  /** Where the last batch ended. */
+  private TimedLsn consistent;
+
+  /** The last target that all channels have reached. It is higher while a closed table holds. */
+  private TimedLsn reached;
+
+  private Optional<TimedLsn> target = Optional.empty();
+
+  /** The barriers that the last job has ended at, until their schema changes have been made. */
+  private List<Barrier> pending = List.of();
+
+  private Set<Long> made = Set.of();
+  private int barriersInBatch;
+
+  public BatchPlanner(Start start, Rules rules, BatchBounds bounds, EarlyWrites early) {
+    this.early = early;
+    this.rules = rules;
+    this.bounds = bounds;
+    for (ChannelProgress progress : start.channels()) {
+      feeds.add(new ChannelFeed(feeds.size(), progress, start.published(), leavingKeys));
+    }
+    schema = start.schema();
+    consistent = start.consistent();
+    reached = consistent;
+  }
+
+  /** Where the channel's next frame starts. */
+  public QueueOffset received(int channel) {
+    return feeds.get(channel).worker.received();
+  }
+
+  public void receive(int channel, Frame frame) {
+    feeds.get(channel).receive(frame);
+  }
+
+  /** The channels that should be given more frames. Only one at a time reads a large row. */
+  public List<Integer> channelsToRead(AssignmentLimit limit) {
+    List<Integer> channels = new ArrayList<>();
+    boolean readsLargeRow = false;
+    for (ChannelFeed feed : feeds) {
+      long held = feed.worker.heldBytes();
+      if (feed.lacksFrames(tail(limit, feed))
+          && (held < bounds.channelBytes() || feed.worker.needsFrames())
+          && !(readsLargeRow && held > LARGE_BODY_BYTES)) {
+        readsLargeRow |= held > LARGE_BODY_BYTES;
+        channels.add(feed.channel);
+      }
+    }
+    return channels;
+  }
+
+  /** The size of the frames in memory. */
+  public long heldBytes() {
+    long bytes = 0;
+    for (ChannelFeed feed : feeds) {
+      bytes += feed.worker.heldBytes();
+    }
+    return bytes;
+  }
+
+  /** The size of the frames that no job has finished, in memory or in the queues. */
+  public long waitingBytes(AssignmentLimit limit) {
+    long bytes = heldBytes();
+    for (ChannelFeed feed : feeds) {
+      bytes += tail(limit, feed).bytes() - feed.worker.received().bytes();
+    }
+    return bytes;
+  }
+
+  /** How far all channels have come in the jobs so far, whether or not a batch has ended there. */
+  public TimedLsn reached() {
+    return reached;
+  }
+
+  public SiteSchema schema() {
+    return schema;
+  }
+
+  /**
+   * The leader has made the schema changes of the last job.
+   *
+   * @param needsCommit whether the batch is to end with the transaction of the last of them
+   */
+  public void schemaChanged(SiteSchema now, boolean needsCommit) {
+    Invariant.check(!pending.isEmpty(), "the schema changes only at a barrier");
+    if (needsCommit) {
+      endWith(pending.get(pending.size() - 1));
+    }
+    made = pending.stream().map(Barrier::name).collect(Collectors.toSet());
+    pending = List.of();
+    schema = now;
+  }
+
+  /**
+   * The next job; empty if there is none until the gate moves or frames arrive.
+   *
+   * @throws tidemark.core.quarantine.TableFailureException if a table's changes cannot be applied
+   * @throws StartOverException if the open batch should end elsewhere
+   */
+  public Optional<Job> next(AssignmentLimit limit, Stage stage, Spread spread, long nowNanos) {
+    Invariant.check(pending.isEmpty(), "a job was planned past a schema change");
+    if (target.isEmpty()) {
+      if (bounds.isResting(consistent.lsn(), limit.gate().lsn(), nowNanos)) {
+        return Optional.empty();
+      }
+      target = Optional.of(chooseTarget(limit));
+      Lsn end = target.get().lsn();
+      if (!isHeld() && end.bits() == consistent.lsn().bits() + 1) {
+        stream = early.takeOver(end);
+      }
+    }
+    StagedChanges staged = new JobStage(stage);
+    while (true) {
+      List<Job.Share> shares = foldAll(limit, staged, spread);
+      if (feeds.stream().allMatch(ChannelFeed::hasReachedTarget)) {
+        return reachTarget(shares, limit, nowNanos);
+      } else if (feeds.stream().allMatch(feed -> feed.worker.isAtBarrier())) {
+        return Optional.of(new Job(shares, arriveAtBarriers(), Optional.empty(), stream));
+      } else if (!shares.isEmpty()) {
+        return Optional.of(new Job(shares, List.of(), Optional.empty(), stream));
+      } else if (feeds.stream().noneMatch(ChannelFeed::hasMoved)) {
+        requireWayOn();
+        return Optional.empty();
+      }
+    }
+  }
+
+  private TimedLsn chooseTarget(AssignmentLimit limit) {
+    TimedLsn end = limit.gate();
+    for (ChannelFeed feed : feeds) {
+      end = end.min(feed.bound(reached, bounds.channelBytes(), tail(limit, feed)));
+    }
+    return bounds.cap(reached, end);
+  }
+
+  private List<Job.Share> foldAll(AssignmentLimit limit, StagedChanges staged, Spread spread) {
+    List<Runnable> tasks = new ArrayList<>();
+    long maxBytes = OVERSIZE * bounds.channelBytes();
+    for (ChannelFeed feed : feeds) {
+      if (feed.aimAt(target.orElseThrow(), tail(limit, feed))) {
+        tasks.add(() -> feed.fold(schema.newBatch(), staged, maxBytes));
+      }
+    }
+    spread.runAll(tasks);
+    List<Job.Share> shares = new ArrayList<>();
+    for (ChannelFeed feed : feeds) {
+      feed.share().ifPresent(shares::add);
+    }
+    for (Job.Share share : shares) {
+      share.changes().steps().forEach(this::followMove);
+    }
+    return shares;
+  }
+
+  private void followMove(StagedChanges.Step step) {
+    if (step instanceof StagedChanges.HandOver announced) {
+      leavingKeys.put(announced.handover(), announced.key());
+    } else if (step instanceof StagedChanges.Move move) {
+      leavingKeys.remove(move.handover());
+    }
+  }
+
+  /** No channel has passed these barriers, so the batch can still be made to end with any. */
+  private List<Barrier> arriveAtBarriers() {
+    int common = feeds.stream().mapToInt(feed -> feed.worker.barriers().size()).min().orElseThrow();
+    List<Barrier> run =
+        feeds.stream()
+            .filter(feed -> feed.worker.makesSchemaChange())
+            .findFirst()
+            .orElseThrow()
+            .worker
+            .barriers();
+    List<Barrier> taken = new ArrayList<>();
+    for (Barrier barrier : run.subList(0, common)) {
+      if (!target.orElseThrow().lsn().covers(barrier.commit())) {
+        break;
+      }
+      taken.add(barrier);
+      if (++barriersInBatch >= bounds.barriers() || rules.endsBatch().test(barrier)) {
+        endWith(barrier);
+      }
+    }
+    pending = List.copyOf(taken);
+    return pending;
+  }
+
+  private void endWith(Barrier barrier) {
+    target = Optional.of(new TimedLsn(barrier.commit(), reached.micros()));
+  }
+
+  private Optional<Job> reachTarget(List<Job.Share> shares, AssignmentLimit limit, long nowNanos) {
+    TimedLsn aim = target.orElseThrow();
+    target = Optional.empty();
+    long micros = Math.max(reached.micros(), aim.micros());
+    for (ChannelFeed feed : feeds) {
+      micros = aim.covers(feed.applied()) ? Math.max(micros, feed.applied().micros()) : micros;
+    }
+    reached = new TimedLsn(reached.lsn().max(aim.lsn()), micros);
+    Optional<Job.End> end = Optional.empty();
+    if (!isHeld()) {
+      end = endBatch(!shares.isEmpty());
+    } else if (reached.covers(limit.gate())
+        && bounds.givesUp(schema.heldFrom().get(), reached.lsn(), nowNanos)) {
+      throw new StartOverException("a table stays closed");
+    }
+    Job job = new Job(shares, List.of(), end, stream);
+    stream = end.isPresent() ? Optional.empty() : stream;
+    return shares.isEmpty() && end.isEmpty() ? Optional.empty() : Optional.of(job);
+  }
+
+  /** Whether a closed table keeps the batch from ending here. */
+  private boolean isHeld() {
+    return rules.waitsForClosedTables() && schema.heldFrom().isPresent();
+  }
+
+  /** Empty if the batch would change nothing. */
+  private Optional<Job.End> endBatch(boolean hasShares) {
+    Map<Integer, ChannelProgress> moved = new TreeMap<>();
+    for (ChannelFeed feed : feeds) {
+      feed.endBatch().ifPresent(progress -> moved.put(feed.channel, progress));
+    }
+    if (!hasShares && moved.isEmpty() && reached.equals(consistent)) {
+      return Optional.empty();
+    }
+    Job.End end = new Job.End(consistent, reached, moved);
+    consistent = reached;
+    barriersInBatch = 0;
+    bounds.reached(consistent.lsn());
+    return Optional.of(end);
+  }
+
+  /** If no channel can move and none lacks frames, a moved row that is awaited will never come. */
+  private void requireWayOn() {
+    if (feeds.stream().anyMatch(feed -> feed.worker.needsFrames() && !feed.hasReachedTarget())) {
+      return;
+    }
+    throw feeds.stream()
+        .filter(feed -> !feed.hasReachedTarget())
+        .flatMap(feed -> feed.worker.awaited().stream())
+        .min(Comparator.comparing(AwaitedRow::commit))
+        .<RuntimeException>map(AwaitedRow::failure)
+        .orElseGet(() -> new IllegalStateException("a barrier is missing from some channel"));
+  }
+
+  private static DurableWatermark tail(AssignmentLimit limit, ChannelFeed feed) {
+    return limit.ends().get(feed.channel).tail();
+  }
+
+  /** What the workers ask while they fold a job, on any threads. */
+  private final class JobStage implements StagedChanges {
+    private final Stage stage;
+
+    JobStage(Stage stage) {
+      this.stage = stage;
+    }
+
+    @Override
+    public BarrierState barrierState(long barrier) {
+      return made.contains(barrier) ? BarrierState.OVER : BarrierState.GATHERING;
+    }
+
+    @Override
+    public void reachCommit(long attempt, long number, Lsn commit) {
+      boolean canIsolate = !isHeld() && stream.isEmpty();
+      if (!early.reachCommit(new OpenStream.Name(attempt, number), commit, canIsolate)) {
+        bounds.isolate(commit);
+        throw new StartOverException("a large transaction commits alone");
+      }
+    }
+
+    @Override
+    public Optional<Staged> nextChunk(int channel, long number, long after) {
+      long taken =
+          stream
+              .filter(
+                  it -> it.name.stream() == number && it.commit.equals(target.orElseThrow().lsn()))
+              .map(it -> it.taken(channel))
+              .orElse(-1L);
+      return stage.nextChunk(channel, number, Math.max(after, taken));
+    }
+
+    @Override
+    public Optional<Tuple> handedOver(long handover, TimedLsn commit) {
+      throw new UnsupportedOperationException("rows of real tables are moved in place");
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package tidemark.core.tables;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.Worker;
+import tidemark.core.gate.ApplyLimit;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.log.Tuple;
+
+/** One channel's frames in memory, and how far its worker has folded them. */
+final class ChannelFeed {
+  final int channel;
+  final Worker worker;
+
+  /** Where each frame ends that the worker has not finished. */
+  private final Deque<QueueOffset> frameEnds = new ArrayDeque<>();
+
+  /** As of the end of the last batch, and as of the last job. */
+  private ChannelProgress stored;
+
+  private ChannelProgress latest;
+
+  private ApplyLimit limit = ApplyLimit.NONE;
+
+  /** What the last {@link #fold} has added to the job, and whether it got anywhere. */
+  private Optional<Batch> share = Optional.empty();
+
+  private boolean hasMoved;
+
+  ChannelFeed(int channel, ChannelProgress stored, Lsn published, Map<Long, Tuple> leavingKeys) {
+    this.channel = channel;
+    this.stored = stored;
+    latest = stored;
+    worker = new Worker(channel, stored, published).forRealTables(leavingKeys);
+  }
+
+  void receive(Frame frame) {
+    worker.receive(frame);
+    frameEnds.add(frame.end());
+  }
+
+  boolean lacksFrames(DurableWatermark tail) {
+    return worker.received().frames() < tail.frames();
+  }
+
+  /**
+   * How far a batch may reach for this channel's sake: no further than its frames in memory, or
+   * than about {@code bytes} of them. The size never holds a batch at {@code from}.
+   */
+  TimedLsn bound(TimedLsn from, long bytes, DurableWatermark tail) {
+    long start = latest.cursor().frame().bytes();
+    for (QueueOffset end : frameEnds) {
+      if (end.bytes() - start >= bytes && !from.covers(end.watermark())) {
+        return end.watermark();
+      }
+    }
+    return lacksFrames(tail) ? worker.received().watermark() : TimedLsn.MAX;
+  }
+
+  /** Returns whether {@link #fold} has anything to look at under that limit. */
+  boolean aimAt(TimedLsn target, DurableWatermark tail) {
+    limit = new ApplyLimit(target, TimedLsn.MAX, Lsn.MAX, tail);
+    share = Optional.empty();
+    hasMoved = false;
+    return !worker.needsFrames() && worker.hasWork(limit);
+  }
+
+  void fold(Batch batch, StagedChanges staged, long maxBytes) {
+    ChannelProgress before = latest;
+    latest = worker.fill(batch, limit, staged, maxBytes);
+    hasMoved =
+        batch.stepCount() > 0
+            || latest.ordinal() != before.ordinal()
+            || !latest.cursor().equals(before.cursor())
+            || !batch.isEmpty();
+    share = batch.isEmpty() ? Optional.empty() : Optional.of(batch);
+    while (!frameEnds.isEmpty()
+        && frameEnds.getFirst().frames() <= latest.cursor().frame().frames()) {
+      frameEnds.removeFirst();
+    }
+  }
+
+  Optional<Job.Share> share() {
+    return share.map(changes -> new Job.Share(channel, latest.cursor().attempt(), changes));
+  }
+
+  boolean hasMoved() {
+    return hasMoved;
+  }
+
+  /** Whether no part up to the last target is left. */
+  boolean hasReachedTarget() {
+    return worker.advanceWithoutWriting(limit).timedLsn().covers(limit.gate());
+  }
+
+  TimedLsn applied() {
+    return latest.applied();
+  }
+
+  /** Ends a batch, and returns the progress to store with it, if that has changed. */
+  Optional<ChannelProgress> endBatch() {
+    boolean isSame = latest.equals(stored);
+    stored = latest;
+    return isSame ? Optional.empty() : Optional.of(latest);
+  }
+}

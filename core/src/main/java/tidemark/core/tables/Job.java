@@ -1,0 +1,48 @@
+package tidemark.core.tables;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * One piece of a batch. The leader writes the shares' fragments, rows and steps, in that order. It
+ * then makes the schema changes or commits, if the job has either.
+ *
+ * @param shares no two of them have a key in common
+ * @param barriers all channels have arrived at these. The planner must be given the resulting
+ *     schema before it is asked for another job.
+ * @param stream the large transaction whose commit is this batch. The batch is then written on that
+ *     one's leader, and ends by {@linkplain OpenStream#discardTaken discarding its chunks}.
+ */
+public record Job(
+    List<Share> shares,
+    List<StagedChanges.Barrier> barriers,
+    Optional<End> end,
+    Optional<OpenStream> stream) {
+  /**
+   * What one channel adds to a job, and the capture attempt of the last frame that it has taken.
+   */
+  public record Share(int channel, long attempt, Batch changes) {
+    /** The ids of the tables that it writes. */
+    public Stream<Integer> tables() {
+      return Stream.concat(
+          changes.firstCommits().keySet().stream(),
+          changes.steps().stream()
+              .filter(StagedChanges.Move.class::isInstance)
+              .map(step -> ((StagedChanges.Move) step).table()));
+    }
+  }
+
+  /**
+   * The end of a batch, whose commit moves the consistent LSN.
+   *
+   * @param from the consistent LSN that the replica must still have
+   * @param moved the new progress of each channel that has taken anything from its queue
+   */
+  public record End(TimedLsn from, TimedLsn to, Map<Integer, ChannelProgress> moved) {}
+}

@@ -1,0 +1,199 @@
+package tidemark.node.role.apply.tables;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.log.Frame;
+import tidemark.core.tables.BatchBounds;
+import tidemark.core.tables.BatchPlanner;
+import tidemark.core.tables.Job;
+import tidemark.core.tables.wire.TargetTable;
+import tidemark.node.base.task.Scope;
+
+/**
+ * Feeds a planner with frames, and folds and encodes its jobs.
+ *
+ * <p>While the replica keeps up, the leader's own thread does that, when the last batch has
+ * committed: a job that was prepared earlier would leave the latest commits to the one after it. In
+ * a backlog the channels are spread over a pool, while the leader writes.
+ */
+final class JobPreparer {
+  /** Less than this is folded sooner than threads are woken. */
+  private static final long BACKLOG_BYTES = 192 << 10;
+
+  /** About 100,000 narrow rows, beside which a commit and a round trip cost little. */
+  private static final long BATCH_BYTES = 10 << 20;
+
+  /** Frames are in memory while they are read, folded, encoded and written, so several times. */
+  private static final long HEAP_SHARE = Runtime.getRuntime().maxMemory() / 24;
+
+  private static final long LEAST_CHANNEL_BYTES = 16 << 10;
+  private static final int MOST_THREADS = 8;
+
+  private final List<FrameSource> sources;
+  private final BatchBounds bounds;
+  private final IntFunction<TargetTable> targets;
+  private final Runnable arrived;
+  private final ExecutorService pool;
+  private final ExecutorService ahead;
+  private volatile boolean lacksFrames;
+
+  /** {@code arrived} is called, on any thread, when a read of a queue has ended. */
+  JobPreparer(
+      Scope scope,
+      List<FrameSource> sources,
+      BatchBounds bounds,
+      IntFunction<TargetTable> targets,
+      Runnable arrived) {
+    this.sources = sources;
+    this.bounds = bounds;
+    this.targets = targets;
+    this.arrived = arrived;
+    pool =
+        threads(
+            scope,
+            "apply-fold",
+            Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors()));
+    ahead = threads(scope, "apply-plan", 1);
+  }
+
+  private static ExecutorService threads(Scope scope, String name, int count) {
+    ExecutorService service =
+        Executors.newFixedThreadPool(
+            count,
+            task -> {
+              Thread thread = new Thread(task, name);
+              thread.setDaemon(true);
+              return thread;
+            });
+    scope.own(() -> service.shutdownNow().forEach(task -> ((Future<?>) task).cancel(false)));
+    return service;
+  }
+
+  /** See {@link BatchBounds#BatchBounds}. */
+  static long channelBytes(Destination destination) {
+    long all = Math.min(BATCH_BYTES, HEAP_SHARE / destination.config().copies().size());
+    return Math.max(LEAST_CHANNEL_BYTES, all / destination.assignment().channels().size());
+  }
+
+  /** Whether the last look found a channel that needs frames which have not come. */
+  boolean lacksFrames() {
+    return lacksFrames;
+  }
+
+  Work workOn(BatchPlanner planner, Supplier<Grant> latest, BatchPlanner.Stage stage) {
+    return new Work(planner, latest, stage);
+  }
+
+  /** The preparation of one planner's jobs, by one thread at a time. */
+  final class Work {
+    private final BatchPlanner planner;
+    private final Supplier<Grant> latest;
+    private final BatchPlanner.Stage stage;
+
+    /** The last grant that reaches as far as any that a target has been chosen under. */
+    private Grant furthest;
+
+    private boolean isAmidBatch;
+
+    private Work(BatchPlanner planner, Supplier<Grant> latest, BatchPlanner.Stage stage) {
+      this.planner = planner;
+      this.latest = latest;
+      this.stage = stage;
+      furthest = latest.get();
+    }
+
+    /** Empty if there is no job until the limit changes or frames arrive. */
+    Optional<PreparedJob> prepare() {
+      Grant grant = latest.get();
+      AssignmentLimit limit = grant.limit();
+      furthest = limit.gate().covers(furthest.limit().gate()) ? grant : furthest;
+      for (boolean isFirst = true; receive(limit) || isFirst; isFirst = false) {
+        BatchPlanner.Spread spread =
+            isAmidBatch || planner.heldBytes() > BACKLOG_BYTES
+                ? JobPreparer.this::runAll
+                : BatchPlanner.Spread.IN_TURN;
+        Optional<Job> job = planner.next(limit, stage, spread, System.nanoTime());
+        if (job.isPresent()) {
+          isAmidBatch = job.get().end().isEmpty() && job.get().barriers().isEmpty();
+          return Optional.of(
+              new PreparedJob(
+                  EncodedJob.of(job.get(), targets, spread),
+                  furthest,
+                  planner.reached(),
+                  isAmidBatch || planner.waitingBytes(latest.get().limit()) > BACKLOG_BYTES));
+        }
+      }
+      return Optional.empty();
+    }
+
+    Future<Optional<PreparedJob>> prepareAhead() {
+      return ahead.submit(this::prepare);
+    }
+
+    /** Returns whether any frames have come. */
+    private boolean receive(AssignmentLimit limit) {
+      boolean any = false;
+      lacksFrames = true;
+      boolean lacks = false;
+      for (int channel : planner.channelsToRead(limit)) {
+        List<Frame> frames =
+            sources
+                .get(channel)
+                .take(
+                    planner.received(channel),
+                    limit.ends().get(channel),
+                    bounds.channelBytes(),
+                    arrived);
+        frames.forEach(frame -> planner.receive(channel, frame));
+        any |= !frames.isEmpty();
+        lacks |= frames.isEmpty();
+      }
+      lacksFrames = lacks;
+      return any;
+    }
+  }
+
+  /** Waits for all tasks, also if one fails, and then throws the first failure. */
+  private void runAll(List<Runnable> tasks) {
+    try {
+      for (Future<Object> ended :
+          pool.invokeAll(tasks.stream().map(Executors::callable).toList())) {
+        ended.get();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(e);
+    } catch (ExecutionException e) {
+      throw new CompletionException(e.getCause());
+    }
+  }
+
+  static Optional<PreparedJob> await(Future<Optional<PreparedJob>> job)
+      throws InterruptedException {
+    try {
+      return job.get();
+    } catch (ExecutionException e) {
+      throw new CompletionException(e.getCause());
+    }
+  }
+
+  /** Waits for a job that is no longer wanted, since its thread uses what the next planner will. */
+  static void abandon(Future<Optional<PreparedJob>> job) {
+    try {
+      job.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException e) {
+      LoggerFactory.getLogger(JobPreparer.class).debug("an abandoned job has failed", e);
+    }
+  }
+}

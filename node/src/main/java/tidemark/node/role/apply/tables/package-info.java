@@ -1,0 +1,8 @@
+/**
+ * Applies all channels to a site of real tables, as {@link tidemark.core.tables} decides.
+ *
+ * <p>The {@code BatchLoop} gives the planner frames from each channel's {@code FrameSource}, has
+ * its jobs encoded, and writes them on the {@code Leader}, whose commit publishes. In a backlog
+ * other threads prepare the next job meanwhile.
+ */
+package tidemark.node.role.apply.tables;
