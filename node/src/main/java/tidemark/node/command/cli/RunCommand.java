@@ -45,7 +45,6 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    WarmUp.tls();
     WarmUp.schemaChanges();
     Config given = databases.read(location);
     Path dataDir = location.dataDir();

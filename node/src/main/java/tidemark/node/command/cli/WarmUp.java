@@ -1,7 +1,6 @@
 package tidemark.node.command.cli;
 
 import com.google.common.util.concurrent.Futures;
-import io.netty.handler.ssl.util.BouncyCastleUtil;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -53,11 +52,6 @@ final class WarmUp {
     } catch (GeneralSecurityException e) {
       // Whoever needs TLS will meet that too.
     }
-  }
-
-  /** Netty loads Bouncy Castle for its first TLS context, and that tests itself for a second. */
-  static void tls() {
-    inBackground(BouncyCastleUtil::isBcProvAvailable);
   }
 
   /** All commits would otherwise wait for this at the first schema changes. */

@@ -12,6 +12,7 @@ import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.security.HandshakeLimiter;
 import tidemark.node.base.security.LocalUsers;
+import tidemark.node.base.security.NettyWithoutBouncyCastle;
 import tidemark.node.base.security.TlsIdentity;
 
 /**
@@ -25,6 +26,9 @@ public final class ZooKeeperClientPort extends NIOServerCnxnFactory {
   /** Has the server listen with TLS only if this process has an identity, and else without. */
   public static void configure(Properties settings, NodeConfig self) {
     boolean tls = TlsIdentity.current().isPresent();
+    if (tls) {
+      NettyWithoutBouncyCastle.arrange();
+    }
     String port = tls ? "secureClientPort" : "clientPort";
     settings.put(port + "Address", self.host());
     settings.put(port, Integer.toString(self.coordinationPort()));
