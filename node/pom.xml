@@ -198,7 +198,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.125C</forkCount>
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
     </plugins>
