@@ -1,22 +1,31 @@
 package tidemark.lab;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestPlan;
 import tidemark.it.fixture.Replication;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Jvm;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
+import tidemark.node.command.cli.Tidemark;
 
 /**
  * The suite starts some thousand JVMs, and loading the same classes is a third of what a node's
- * start costs. So one replication is run to learn which they are, and they are dumped into an
- * archive that later JVMs map. The tests do not wait for it, and pass without it.
+ * start costs. So one replication is run, with the commonest commands, to learn which they are, and
+ * they are dumped into an archive that later JVMs map. The tests do not wait for it, and pass
+ * without it.
  */
 public final class ClassArchive implements TestExecutionListener {
   /** For fewer, making the archive costs more than it saves. */
@@ -24,8 +33,12 @@ public final class ClassArchive implements TestExecutionListener {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
+  private static final List<List<String>> COMMANDS =
+      List.of(List.of("status", "--json"), List.of("verify"), List.of("promote", "--yes"));
+
   @Override
   public void testPlanExecutionStarted(TestPlan plan) {
+    System.setProperty(Jvm.UNDER_TEST, "true");
     int classes =
         plan.getRoots().stream().mapToInt(engine -> plan.getChildren(engine).size()).sum();
     if (classes >= MIN_TEST_CLASSES) {
@@ -39,7 +52,7 @@ public final class ClassArchive implements TestExecutionListener {
     Scratch untilTheEnd = Scratch.create("classes");
     Path list = untilTheEnd.folder().resolve("classes.txt");
     Path archive = untilTheEnd.folder().resolve("classes.jsa");
-    listClassesOfARun(list);
+    listClassesOfARun(list, untilTheEnd);
     List<String> dump =
         List.of(
             Jvm.program(),
@@ -58,7 +71,8 @@ public final class ClassArchive implements TestExecutionListener {
     }
   }
 
-  private static void listClassesOfARun(Path list) {
+  private static void listClassesOfARun(Path list, Scratch scratch) {
+    Path ofNode = scratch.folder().resolve("node.txt");
     try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
@@ -66,11 +80,35 @@ public final class ClassArchive implements TestExecutionListener {
           Replication.between(
               source,
               server.createDatabase("replica"),
-              cluster -> cluster.jvmOption("-XX:DumpLoadedClassList=" + list))) {
+              cluster -> cluster.jvmOption("-XX:DumpLoadedClassList=" + ofNode))) {
         replication.catchUp();
         replication.assertSameAfter("UPDATE t SET k = 2");
-        replication.run().stop();
+        ChildProcess node = replication.run();
+        List<Path> lists = new ArrayList<>(List.of(ofNode));
+        for (List<String> command : COMMANDS) {
+          lists.add(listClassesOf(command, replication.cluster(), scratch));
+        }
+        node.stop();
+        Set<String> classes = new LinkedHashSet<>();
+        for (Path each : lists) {
+          classes.addAll(Files.readAllLines(each));
+        }
+        // Newer releases of Java number the classes, and each list from zero.
+        Files.write(list, classes.stream().map(line -> line.replaceFirst(" id: .*", "")).toList());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
+  }
+
+  private static Path listClassesOf(List<String> command, LocalCluster cluster, Scratch scratch) {
+    Path list = scratch.folder().resolve(command.get(0) + ".txt");
+    List<String> arguments = new ArrayList<>(command);
+    arguments.add("--data-dir=" + cluster.dataFolder("run"));
+    List<String> listing = List.of("-XX:DumpLoadedClassList=" + list);
+    ChildProcess.start(
+            scratch, command.get(0), Jvm.command(listing, Tidemark.class.getName(), arguments))
+        .awaitExit(TIMEOUT);
+    return list;
   }
 }

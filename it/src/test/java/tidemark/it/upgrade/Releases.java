@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import tidemark.lab.rig.Jvm;
@@ -38,8 +39,6 @@ final class Releases implements AutoCloseable {
     }
   }
 
-  private static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1");
-
   private final Scratch scratch = Scratch.create("releases");
 
   Releases() throws IOException, InterruptedException {
@@ -61,19 +60,14 @@ final class Releases implements AutoCloseable {
   /** For the processes that start from now on. */
   void use(Release release) throws IOException, InterruptedException {
     Path options = release.folder().resolve("node/src/main/resources/tidemark/node/jvm.options");
-    write(
-        List.of(
-            Jvm.program(),
-            "@" + options,
-            "-Xmx512m",
-            QUICK_START.get(0),
-            "-cp",
-            build(release),
-            "tidemark.node.command.cli.Tidemark"));
+    List<String> command = new ArrayList<>(List.of(Jvm.program(), "@" + options, "-Xmx512m"));
+    command.addAll(Jvm.CHEAP);
+    command.addAll(List.of("-cp", build(release), "tidemark.node.command.cli.Tidemark"));
+    write(command);
   }
 
   void useThis() throws IOException {
-    write(Jvm.command(QUICK_START, Tidemark.class.getName(), List.of()));
+    write(Jvm.command(List.of(), Tidemark.class.getName(), List.of()));
   }
 
   private void write(List<String> command) throws IOException {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.Cores;
 import tidemark.lab.LabRun;
 import tidemark.lab.StartsEarly;
 import tidemark.lab.checker.LagReport;
@@ -16,6 +17,7 @@ import tidemark.node.command.cli.Tidemark;
 
 /** The names asserted here are the bench's stable output: add to them, but change none. */
 @StartsEarly
+@Cores(4)
 class BenchTest {
   private static final String TINY =
       "bench --json --seed 5 --rate 200 --seconds 2 --warm-up 0 --backlog 1000 --channels 8 --size 0.001";

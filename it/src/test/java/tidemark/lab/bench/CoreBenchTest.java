@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.Cores;
 import tidemark.lab.LabRun;
 import tidemark.lab.StartsEarly;
 import tidemark.node.Json;
 
 /** The bench on the workload {@code core}. */
 @StartsEarly
+@Cores(4)
 class CoreBenchTest {
   private static final String TINY =
       "bench --json --workload core --tables 14 --seed 5 --rate 100 --warm-up 0 --backlog 600 --channels 4 --size 0.001 --cluster run";

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.Cores;
 import tidemark.lab.LabRun;
 import tidemark.lab.StartsEarly;
 
 @StartsEarly
+@Cores(4)
 class DemoTest {
   @Test
   void replicatesTheBankAndEndsWithJson() throws IOException {

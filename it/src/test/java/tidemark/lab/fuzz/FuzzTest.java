@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.lab.Cores;
 import tidemark.lab.LabRun;
 import tidemark.lab.StartsEarly;
 
@@ -17,6 +18,7 @@ import tidemark.lab.StartsEarly;
  * not.
  */
 @StartsEarly
+@Cores(4)
 class FuzzTest {
   private static final Path FINDINGS = Path.of("target", "fuzz-findings").toAbsolutePath();
 

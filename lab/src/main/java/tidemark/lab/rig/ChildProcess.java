@@ -44,10 +44,10 @@ public final class ChildProcess {
     return new ChildProcess(scratch, name, command, Signals.USUAL);
   }
 
-  /** Starts a class of this program's class path that is not expected to live long. */
+  /** Starts a class of this program's class path. */
   public static ChildProcess java(
       Scratch scratch, String name, String mainClass, List<String> arguments) {
-    return start(scratch, name, Jvm.command(Jvm.shortLived(), mainClass, arguments));
+    return start(scratch, name, Jvm.command(List.of(), mainClass, arguments));
   }
 
   public String name() {

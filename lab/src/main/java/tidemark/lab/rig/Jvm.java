@@ -22,7 +22,26 @@ public final class Jvm {
    */
   public static final String ARCHIVE = "tidemark.class-archive";
 
+  /**
+   * The system property that makes Tidemark's processes cheap, and gives them injection points.
+   * Only the tests set it. Other JVMs pass it on.
+   */
+  public static final String UNDER_TEST = "tidemark.under-test";
+
+  /**
+   * A test's nodes and commands live for seconds. The optimizing compiler would cost more than it
+   * gains, and so would threads for every core of a large machine.
+   */
+  public static final List<String> CHEAP =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
+
+  private static final String LAB = "tidemark.lab.Lab";
+
   private Jvm() {}
+
+  static boolean isUnderTest() {
+    return Boolean.getBoolean(UNDER_TEST);
+  }
 
   /** {@code options} come last, so they win over the usual ones. */
   public static List<String> command(
@@ -38,15 +57,13 @@ public final class Jvm {
                         "-XX:SharedArchiveFile=" + file,
                         "-Xlog:cds*=off",
                         "-D" + ARCHIVE + "=" + file)));
+    if (isUnderTest()) {
+      command.addAll(mainClass.equals(LAB) ? List.of("-D" + UNDER_TEST + "=true") : CHEAP);
+    }
     command.addAll(options);
     command.addAll(List.of("-cp", classPath(), mainClass));
     command.addAll(arguments);
     return command;
-  }
-
-  /** Where start-up is all that counts, the optimizing compiler would cost more than it gains. */
-  static List<String> shortLived() {
-    return archive().isPresent() ? List.of("-XX:TieredStopAtLevel=1") : List.of();
   }
 
   public static String program() {

@@ -22,6 +22,7 @@ import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.command.cli.Tidemark;
 import tidemark.node.role.DataDir;
 
@@ -54,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, String> mainClasses = new HashMap<>();
     private final Map<String, Map<String, String>> ownSettings = new HashMap<>();
     private final List<String> jvmOptions = new ArrayList<>();
+    private final List<String> attached = new ArrayList<>();
     private ClusterShape shape = ClusterShape.SMALL;
     private Optional<Path> launcher = Optional.empty();
 
@@ -133,6 +135,12 @@ public final class LocalCluster implements AutoCloseable {
       return this;
     }
 
+    /** Attaches to an injection point before any node starts. */
+    public Builder attach(String point) {
+      attached.add(point);
+      return this;
+    }
+
     public boolean isOfThisBuild() {
       return launcher.isEmpty();
     }
@@ -168,6 +176,7 @@ public final class LocalCluster implements AutoCloseable {
     settings = shape.equals(ClusterShape.RUN) ? new LinkedHashMap<>() : members(shape.nodes());
     settings.putAll(wanted.settings);
     writeConfigFile();
+    wanted.attached.forEach(this::attach);
     if (settings.containsKey("tls.dir")) {
       ChildProcess.java(scratch, "certs", MAIN_CLASS, List.of("certs", "--config=" + configFile()))
           .awaitSuccess(COMMAND_TIMEOUT);
@@ -180,9 +189,25 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<String> commandLine(List<String> options, String mainClass, List<String> arguments) {
+    List<String> all = new ArrayList<>(options);
+    if (Jvm.isUnderTest()) {
+      all.add("-D" + InjectionPoints.PROPERTY + "=" + injectionFolder());
+    }
     return launcher
         .map(script -> Stream.concat(Stream.of(script.toString()), arguments.stream()).toList())
-        .orElseGet(() -> Jvm.command(options, mainClass, arguments));
+        .orElseGet(() -> Jvm.command(all, mainClass, arguments));
+  }
+
+  /**
+   * Holds each thread of a node or command that comes to this injection point, until the result is
+   * closed. It also returns the hold that {@link Builder#attach} has made.
+   */
+  public InjectionPoint attach(String point) {
+    return new InjectionPoint(injectionFolder(), point);
+  }
+
+  private Path injectionFolder() {
+    return scratch.folder().resolve("injection-points");
   }
 
   /** Changes the cluster file, as {@link Builder#set} does. A node reads it when it starts. */
@@ -363,7 +388,7 @@ public final class LocalCluster implements AutoCloseable {
             ? "--data-dir=" + dataFolder("run")
             : "--config=" + configFile());
     String name = arguments[0] + "-" + commands.incrementAndGet();
-    return ChildProcess.start(scratch, name, commandLine(Jvm.shortLived(), MAIN_CLASS, all));
+    return ChildProcess.start(scratch, name, commandLine(List.of(), MAIN_CLASS, all));
   }
 
   /** The end of every node's log, to explain a failure. */

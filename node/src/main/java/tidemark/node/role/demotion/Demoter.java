@@ -15,6 +15,7 @@ import tidemark.core.election.NodeComparison;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
+import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.DemotionRecords;
@@ -73,7 +74,8 @@ public final class Demoter {
       Demotions next =
           comparison.review(
               troubled(status, late),
-              !late.isEmpty() || awaitsTable(status),
+              (!late.isEmpty() || awaitsTable(status))
+                  && !InjectionPoints.isAttached(InjectionPoints.IGNORE_SLOWNESS),
               timed.withLinksToGates(reports),
               System.nanoTime());
       if (!next.equals(inForce)) {
