@@ -37,6 +37,7 @@
 #include "catalog/pg_type.h"
 #include "commands/dbcommands.h"
 #include "miscadmin.h"
+#include "rewrite/rewriteSupport.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -158,6 +159,29 @@ protect(Oid relation)
 		refuse_change(relation);
 }
 
+/* The rows of pg_depend that lead from an object or to it, those of this command included. */
+static List *
+dependencies(Oid class, Oid object, bool to_it)
+{
+	Relation catalog = table_open(DependRelationId, AccessShareLock);
+	List *result = NIL;
+	ScanKeyData keys[2];
+	SysScanDesc scan;
+	HeapTuple row;
+
+	ScanKeyInit(&keys[0], to_it ? Anum_pg_depend_refclassid : Anum_pg_depend_classid,
+				BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(class));
+	ScanKeyInit(&keys[1], to_it ? Anum_pg_depend_refobjid : Anum_pg_depend_objid,
+				BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
+	scan = systable_beginscan(catalog, to_it ? DependReferenceIndexId : DependDependerIndexId, true,
+							  SnapshotSelf, 2, keys);
+	while ((row = systable_getnext(scan)) != NULL)
+		result = lappend(result, GETSTRUCT(heap_copytuple(row)));
+	systable_endscan(scan);
+	table_close(catalog, AccessShareLock);
+	return result;
+}
+
 /* ---------- Statements ---------- */
 
 /* It takes no lock, so that a statement which will be refused does not hold up apply. */
@@ -168,12 +192,44 @@ protect_named(const RangeVar *name)
 		protect(RangeVarGetRelid(name, NoLock, true));
 }
 
+/* LOCK on a view locks the tables that it reads. */
 static void
-protect_all_named(const List *names)
+protect_locked(Oid relation)
 {
 	ListCell *each;
 
-	foreach (each, names)
+	check_stack_depth();
+	protect(relation);
+	if (get_rel_relkind(relation) != RELKIND_VIEW)
+		return;
+	foreach (each, dependencies(RewriteRelationId,
+								get_rewrite_oid(relation, ViewSelectRuleName, true), false))
+	{
+		Form_pg_depend edge = lfirst(each);
+
+		if (edge->refclassid == RelationRelationId && edge->refobjid != relation)
+			protect_locked(edge->refobjid);
+	}
+}
+
+static void
+check_lock(const LockStmt *statement)
+{
+	ListCell *each;
+
+	foreach (each, statement->relations)
+	{
+		if (statement->mode > AccessShareLock)
+			protect_locked(RangeVarGetRelid(lfirst(each), NoLock, true));
+	}
+}
+
+static void
+check_truncate(const TruncateStmt *statement)
+{
+	ListCell *each;
+
+	foreach (each, statement->relations)
 		protect_named(lfirst(each));
 }
 
@@ -236,8 +292,7 @@ check_statement(Node *statement)
 				protect_named(castNode(IndexStmt, statement)->relation);
 			break;
 		case T_LockStmt:
-			if (castNode(LockStmt, statement)->mode > AccessShareLock)
-				protect_all_named(castNode(LockStmt, statement)->relations);
+			check_lock(castNode(LockStmt, statement));
 			break;
 		case T_RenameStmt:
 			protect_named(castNode(RenameStmt, statement)->relation);
@@ -246,7 +301,7 @@ check_statement(Node *statement)
 			protect_named(castNode(RuleStmt, statement)->relation);
 			break;
 		case T_TruncateStmt:
-			protect_all_named(castNode(TruncateStmt, statement)->relations);
+			check_truncate(castNode(TruncateStmt, statement));
 			break;
 		default:
 			require_harmless(statement);
@@ -297,29 +352,6 @@ process_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
 }
 
 /* ---------- Objects ---------- */
-
-/* The rows of pg_depend that lead from an object or to it, those of this command included. */
-static List *
-dependencies(Oid class, Oid object, bool to_it)
-{
-	Relation catalog = table_open(DependRelationId, AccessShareLock);
-	List *result = NIL;
-	ScanKeyData keys[2];
-	SysScanDesc scan;
-	HeapTuple row;
-
-	ScanKeyInit(&keys[0], to_it ? Anum_pg_depend_refclassid : Anum_pg_depend_classid,
-				BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(class));
-	ScanKeyInit(&keys[1], to_it ? Anum_pg_depend_refobjid : Anum_pg_depend_objid,
-				BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
-	scan = systable_beginscan(catalog, to_it ? DependReferenceIndexId : DependDependerIndexId, true,
-							  SnapshotSelf, 2, keys);
-	while ((row = systable_getnext(scan)) != NULL)
-		result = lappend(result, GETSTRUCT(heap_copytuple(row)));
-	systable_endscan(scan);
-	table_close(catalog, AccessShareLock);
-	return result;
-}
 
 /* Whether objects of this catalog are parts of a table or a domain. */
 static bool
