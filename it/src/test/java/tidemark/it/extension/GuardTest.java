@@ -61,13 +61,18 @@ class GuardTest {
   private static Client serving(Database database) {
     Client leader = Client.leader(database);
     leader.runAsOwner(SCHEMA);
-    leader.run("SELECT tidemark_data.mark_changed(unnest('{t,parent,books.b}'::regclass[])), tidemark_data.vouch()");
+    leader.run(
+        "SELECT tidemark_data.mark_changed(unnest('{t,parent,books.b}'::regclass[])), tidemark_data.vouch()");
     return leader;
   }
 
   private static void copyOut(Client reader, String table) {
     try {
-      reader.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY " + table + " TO STDOUT", new StringWriter());
+      reader
+          .connection()
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY " + table + " TO STDOUT", new StringWriter());
     } catch (SQLException e) {
       throw new Client.Refusal(e);
     } catch (IOException e) {
@@ -96,7 +101,8 @@ class GuardTest {
       reader.run("PREPARE cached AS TABLE t; CREATE TABLE own (id int)");
       assertReads(reader);
 
-      leader.run("BEGIN; UPDATE tidemark_data.guarded_table SET closed = 'A row is missing.', hint = 'Wait.'");
+      leader.run(
+          "BEGIN; UPDATE tidemark_data.guarded_table SET closed = 'A row is missing.', hint = 'Wait.'");
       assertReads(reader);
       leader.run("COMMIT");
       assertRefusesReads(reader, "A row is missing.");
@@ -127,14 +133,16 @@ class GuardTest {
         Client reader = Client.owner(database)) {
       for (String table : List.of("part", "parent")) {
         reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
-        leader.run("TRUNCATE part; INSERT INTO part VALUES (1); SELECT tidemark_data.mark_changed('part')");
+        leader.run(
+            "TRUNCATE part; INSERT INTO part VALUES (1); SELECT tidemark_data.mark_changed('part')");
         reader.run("TABLE t");
         refused(RETRY, () -> reader.run("TABLE " + table));
         reader.run("ROLLBACK; TABLE " + table);
       }
 
       // COPY takes its snapshot before it waits for the lock.
-      leader.run("BEGIN; TRUNCATE t; INSERT INTO t VALUES (2); SELECT tidemark_data.mark_changed('t')");
+      leader.run(
+          "BEGIN; TRUNCATE t; INSERT INTO t VALUES (2); SELECT tidemark_data.mark_changed('t')");
       CompletableFuture<Void> copy = inBackground(() -> refused(RETRY, () -> copyOut(reader, "t")));
       reader.awaitBlocked();
       leader.run("COMMIT");
@@ -150,7 +158,8 @@ class GuardTest {
     try (Client leader = serving(database);
         Client reader = Client.owner(database)) {
       reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
-      leader.runAsOwner("CREATE TABLE next (id int); ALTER TABLE parent ATTACH PARTITION next FOR VALUES IN (2)");
+      leader.runAsOwner(
+          "CREATE TABLE next (id int); ALTER TABLE parent ATTACH PARTITION next FOR VALUES IN (2)");
       leader.run(
           """
           INSERT INTO tidemark_data.guarded_table (relation, changed) VALUES ('next', pg_current_xact_id());
@@ -182,7 +191,8 @@ class GuardTest {
           CREATE SCHEMA tidemark; CREATE FUNCTION tidemark.admit(relation regclass, role oid) RETURNS void LANGUAGE plpgsql
           AS $$ BEGIN RAISE '% as %', relation, role::regrole; END $$""");
 
-      assertThat(refused("P0001", () -> reader.run("TABLE t")).getMessage()).contains("t as postgres");
+      assertThat(refused("P0001", () -> reader.run("TABLE t")).getMessage())
+          .contains("t as postgres");
       assertThat(refused("P0001", () -> reader.run("TABLE v")).getMessage()).contains("t as bank");
       reader.run("TABLE parent");
       refused("P0001", () -> reader.run("SET LOCAL tidemark.as_of = 'yesterday'; TABLE parent"));
@@ -236,7 +246,8 @@ class GuardTest {
       leader.run(
           """
           GRANT ALL ON ALL FUNCTIONS IN SCHEMA tidemark_data TO bank; GRANT ALL ON tidemark_data.guarded_table TO bank""");
-      owner.run("CREATE TABLE own (id int); CREATE TABLE own_parent (id int) PARTITION BY LIST (id)");
+      owner.run(
+          "CREATE TABLE own (id int); CREATE TABLE own_parent (id int) PARTITION BY LIST (id)");
       refused(DENIED, () -> owner.run(Extension.OWN_SESSION));
 
       for (Client user : List.of(owner, superuser)) {
@@ -275,7 +286,9 @@ class GuardTest {
       }
       server
           .database("postgres")
-          .execute("ALTER DATABASE %s RENAME TO away; ALTER DATABASE away RENAME TO %<s".formatted(other.name()));
+          .execute(
+              "ALTER DATABASE %s RENAME TO away; ALTER DATABASE away RENAME TO %<s"
+                  .formatted(other.name()));
       assertRefusesARead(other);
       assertThat(database.rows("TABLE v")).containsExactly("1");
 

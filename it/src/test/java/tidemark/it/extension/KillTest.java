@@ -43,7 +43,15 @@ class KillTest {
   @Test
   void noReadIsTornAndNoCommitIsLost() {
     Map<String, String> settings =
-        Map.of("autovacuum_naptime", "1", "max_wal_size", "32", "min_wal_size", "32", "wal_writer_delay", "10s");
+        Map.of(
+            "autovacuum_naptime",
+            "1",
+            "max_wal_size",
+            "32",
+            "min_wal_size",
+            "32",
+            "wal_writer_delay",
+            "10s");
     try (Postgres server = Replicas.start(Replicas.NEWEST, settings)) {
       database = Replicas.newDatabase(server, "");
       try (Client leader = Client.leader(database)) {
@@ -62,7 +70,8 @@ class KillTest {
           checkStorage();
         }
       }
-      assertThat(server.log()).doesNotContain("PANIC", "TRAP", "signal 11", "signal 6", "WARNING:  resource");
+      assertThat(server.log())
+          .doesNotContain("PANIC", "TRAP", "signal 11", "signal 6", "WARNING:  resource");
       System.out.printf("%d kills, %d batches, %d reads%n", KILLS, reached.get(), reads.get());
     }
   }
@@ -84,11 +93,18 @@ class KillTest {
                   read(reader);
                 }
               });
-      await(() -> (reached.get() > first && reads.get() > readsBefore) || writing.isDone() || reading.isDone());
+      await(
+          () ->
+              (reached.get() > first && reads.get() > readsBefore)
+                  || writing.isDone()
+                  || reading.isDone());
       Wait.sleep(Duration.ofMillis(random.nextInt(30)));
 
       isKilled = true;
-      long victim = fault % 2 == 0 ? leader.pid() : Long.parseLong(workers.get(random.nextInt(workers.size())));
+      long victim =
+          fault % 2 == 0
+              ? leader.pid()
+              : Long.parseLong(workers.get(random.nextInt(workers.size())));
       switch (fault) {
         case 0, 1 -> killer.run("SELECT pg_terminate_backend(%d)".formatted(victim));
         case 2, 3 -> {
@@ -108,7 +124,12 @@ class KillTest {
   }
 
   private void assertNoWriterIsLeft() {
-    await(() -> database.value("SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'tidemark worker'").equals("0"));
+    await(
+        () ->
+            database
+                .value(
+                    "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'tidemark worker'")
+                .equals("0"));
   }
 
   /** Each batch has two jobs, and the leader itself writes nothing. */
@@ -172,7 +193,8 @@ class KillTest {
           """
           BEGIN; UPDATE pg_class SET relam = (SELECT oid FROM pg_am WHERE amname = 'heap') WHERE oid IN (SELECT oid %s)"""
               .formatted(tables));
-      assertThat(checker.rows("SELECT verify_heapam(oid, check_toast => true) " + tables)).isEmpty();
+      assertThat(checker.rows("SELECT verify_heapam(oid, check_toast => true) " + tables))
+          .isEmpty();
       checker.run("ROLLBACK");
     }
     assertNoWriterIsLeft();

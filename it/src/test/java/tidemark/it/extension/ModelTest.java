@@ -41,7 +41,8 @@ class ModelTest {
     }
 
     Tuple tuple(int id, Row row, boolean keepsBody) {
-      Object body = keepsBody ? UNCHANGED : Integer.toString(row.body).repeat(row.body == 9 ? 2500 : 1);
+      Object body =
+          keepsBody ? UNCHANGED : Integer.toString(row.body).repeat(row.body == 9 ? 2500 : 1);
       return hasExtra ? row(id, row.n, body, row.extra) : row(id, row.n, body);
     }
   }
@@ -95,7 +96,10 @@ class ModelTest {
       case 3, 4 -> alter(random.nextInt(TABLES));
       case 5 -> {
         leader.run("UPDATE t0 SET n = n + 1 WHERE id % 5 = 0");
-        tables.get(0).rows.replaceAll((id, row) -> id % 5 == 0 ? new Row(row.n + 1, row.body, row.extra) : row);
+        tables
+            .get(0)
+            .rows
+            .replaceAll((id, row) -> id % 5 == 0 ? new Row(row.n + 1, row.body, row.extra) : row);
       }
       case 6 -> failJob();
       default -> {
@@ -151,12 +155,18 @@ class ModelTest {
         leader.run("DROP TABLE " + name);
         tables.set(number, create(number));
       }
-      case 2 -> leader.run("ALTER TABLE %s ALTER n TYPE int%d USING n + 0".formatted(name, random.nextBoolean() ? 4 : 8));
+      case 2 ->
+          leader.run(
+              "ALTER TABLE %s ALTER n TYPE int%d USING n + 0"
+                  .formatted(name, random.nextBoolean() ? 4 : 8));
       case 3 -> leader.run("CREATE INDEX IF NOT EXISTS %s_n ON %<s (n)".formatted(name));
       case 4 -> leader.run("DROP INDEX IF EXISTS %s_n".formatted(name));
       case 5 -> leader.run("REINDEX TABLE " + name);
       default -> {
-        leader.run("ALTER TABLE " + name + (table.hasExtra ? " DROP extra" : " ADD extra int DEFAULT " + DEFAULT));
+        leader.run(
+            "ALTER TABLE "
+                + name
+                + (table.hasExtra ? " DROP extra" : " ADD extra int DEFAULT " + DEFAULT));
         table.rows.replaceAll((id, row) -> new Row(row.n, row.body, DEFAULT));
         tables.set(number, new Table(table.rows, !table.hasExtra));
       }
@@ -222,9 +232,14 @@ class ModelTest {
       Table table = tables.get(i);
       List<String> expected = new ArrayList<>();
       table.rows.forEach(
-          (id, row) -> expected.add(id + "|" + row.n + "|" + row.body + (table.hasExtra ? "|" + row.extra : "")));
+          (id, row) ->
+              expected.add(
+                  id + "|" + row.n + "|" + row.body + (table.hasExtra ? "|" + row.extra : "")));
       reader.run("SET enable_seqscan = " + random.nextBoolean());
-      assertThat(reader.rows("SELECT id, n, right(body, 1)%s FROM t%d ORDER BY id".formatted(table.hasExtra ? ", extra" : "", i)))
+      assertThat(
+              reader.rows(
+                  "SELECT id, n, right(body, 1)%s FROM t%d ORDER BY id"
+                      .formatted(table.hasExtra ? ", extra" : "", i)))
           .as("table %d at step %d of seed %d", i, step, SEED)
           .isEqualTo(expected);
     }

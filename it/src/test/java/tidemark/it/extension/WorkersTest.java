@@ -56,7 +56,8 @@ class WorkersTest {
   @Test
   void aSharedTablesDeletesComeBeforeItsInserts() {
     try (Client leader = Client.leader(Replicas.newDatabase())) {
-      leader.run("CREATE TABLE t (id numeric PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 256)");
+      leader.run(
+          "CREATE TABLE t (id numeric PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 256)");
       for (String zeros : List.of(".0", ".00", ".000", ".0000")) {
         JobEncoder job = inserts(leader.job("t"), 256, i -> row(257 - i + zeros));
         leader.writeByWorkers(deletes(job, 256, Rows::row));
@@ -74,7 +75,9 @@ class WorkersTest {
       JobEncoder job = filling(leader);
       leader.run("BEGIN");
       leader.writeByWorkers(job);
-      leader.workers().forEach(pid -> builder.run("SELECT pg_terminate_backend(%s, 60000)".formatted(pid)));
+      leader
+          .workers()
+          .forEach(pid -> builder.run("SELECT pg_terminate_backend(%s, 60000)".formatted(pid)));
 
       CompletableFuture<Void> build =
           inBackground(() -> builder.run("CREATE INDEX CONCURRENTLY ON t (n)"));
@@ -195,7 +198,8 @@ class WorkersTest {
     try (Client leader = Client.leader(database);
         Client locker = Client.leader(database);
         Client vacuum = Client.superuser(database)) {
-      leader.run("CREATE TABLE t (id int PRIMARY KEY, n int, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL");
+      leader.run(
+          "CREATE TABLE t (id int PRIMARY KEY, n int, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL");
       leader.write(inserts(leader.job("t"), 260, i -> row(i, 0, "0".repeat(3000))));
       locker.run("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM t FOR KEY SHARE");
 
@@ -208,10 +212,12 @@ class WorkersTest {
       }
       leader.run("COMMIT");
 
-      assertThat(locker.rows("SELECT DISTINCT n, body = repeat('0', 3000) FROM t")).containsExactly("0|t");
+      assertThat(locker.rows("SELECT DISTINCT n, body = repeat('0', 3000) FROM t"))
+          .containsExactly("0|t");
       locker.run("COMMIT");
       vacuum.run("VACUUM FREEZE t");
-      assertThat(leader.rows("SELECT DISTINCT n, body = repeat('7', 3000) FROM t")).containsExactly("8|t");
+      assertThat(leader.rows("SELECT DISTINCT n, body = repeat('7', 3000) FROM t"))
+          .containsExactly("8|t");
       leader.assertSoundIndexes();
     }
   }
@@ -268,7 +274,9 @@ class WorkersTest {
         write.join();
         blocker.run("ROLLBACK");
         leader.writeByWorkers(job);
-        gone = "SELECT count(*) = 0 FROM pg_stat_activity WHERE pid IN (%s)".formatted(String.join(",", leader.workers()));
+        gone =
+            "SELECT count(*) = 0 FROM pg_stat_activity WHERE pid IN (%s)"
+                .formatted(String.join(",", leader.workers()));
       }
       blocker.await(gone);
       blocker.await("SELECT n_tup_ins >= 1000 FROM pg_stat_user_tables WHERE relname = 't'");
@@ -314,7 +322,8 @@ class WorkersTest {
       maintenance.join();
 
       leader.run("SET enable_seqscan = off");
-      assertThat(leader.number("SELECT count(*) FROM t WHERE ARRAY[n] @> ARRAY[%d]".formatted(round)))
+      assertThat(
+              leader.number("SELECT count(*) FROM t WHERE ARRAY[n] @> ARRAY[%d]".formatted(round)))
           .isEqualTo(MANY);
       leader.assertSoundIndexes();
     }
@@ -330,14 +339,17 @@ class WorkersTest {
         second.run(PLAIN);
         assertThat(second.write(filling(second))).isZero();
         first.writeByWorkers(settingAll(first, 1));
-        second.run("SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0");
-        assertThat(second.rows("EXPLAIN ANALYZE SELECT sum(n) FROM t")).anyMatch(line -> line.matches(".*Workers Launched: [12]"));
+        second.run(
+            "SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0");
+        assertThat(second.rows("EXPLAIN ANALYZE SELECT sum(n) FROM t"))
+            .anyMatch(line -> line.matches(".*Workers Launched: [12]"));
       }
 
       for (Map<String, String> settings :
           List.of(
               Map.of("max_worker_processes", "0"),
-              Map.of("max_worker_processes", "8", "wal_level", "minimal", "max_wal_senders", "0"))) {
+              Map.of(
+                  "max_worker_processes", "8", "wal_level", "minimal", "max_wal_senders", "0"))) {
         server.stop();
         server.configure(settings);
         server.restart();
