@@ -118,6 +118,12 @@ FROM (
   UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
   UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
 WHERE oid NOT IN (SELECT oid FROM foreign_to_us)
+  -- A switchover reads the new primary before it removes what that had as a replica. The table "serving" goes with the rest.
+  AND CASE
+    WHEN (SELECT count(*) < 3 FROM pg_class
+          WHERE relname IN ('switchover', 'promotion', 'serving')
+            AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'tidemark')) THEN true
+    ELSE (pg_identify_object(class, oid, 0)).identity !~ '^[(]?tidemark_(data|portions|retired_[a-z0-9_]+)([.]|$)' END
 UNION ALL
 SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
 FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege

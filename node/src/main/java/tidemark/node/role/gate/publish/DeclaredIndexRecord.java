@@ -9,19 +9,19 @@ import tidemark.node.role.gate.term.LeaderTerm;
 
 /** A site's declared indexes in ZooKeeper, for a server that returns with an empty disk. */
 record DeclaredIndexRecord(LeaderTerm term, Site site) implements DeclaredIndexes.Backup {
-  /** After a switchover, which begins another {@code lsnEra}, the tables have other ids. */
-  record Stored(long lsnEra, List<DeclaredIndexes.Declared> indexes) {}
+  /** A table's id is its OID on the {@code source}, and means nothing after a switchover. */
+  record Stored(String source, List<DeclaredIndexes.Declared> indexes) {}
 
   @Override
   public List<DeclaredIndexes.Declared> read() throws Exception {
     Stored stored = stored().value();
-    return stored.lsnEra() == term.setup().lsnEra() ? stored.indexes() : List.of();
+    return source().equals(stored.source()) ? stored.indexes() : List.of();
   }
 
   @Override
   public void write(List<DeclaredIndexes.Declared> indexes) throws Exception {
     ZooKeeperSession.Versioned<Stored> stored = stored();
-    Stored next = new Stored(term.setup().lsnEra(), indexes);
+    Stored next = new Stored(source(), indexes);
     if (!stored.value().equals(next)) {
       term.leadership().replace(path(), stored.version(), next);
     }
@@ -29,7 +29,11 @@ record DeclaredIndexRecord(LeaderTerm term, Site site) implements DeclaredIndexe
 
   private ZooKeeperSession.Versioned<Stored> stored() throws Exception {
     return term.zooKeeper()
-        .readOrCreate(path(), new Stored(term.setup().lsnEra(), List.of()), Stored.class);
+        .readOrCreate(path(), new Stored(source(), List.of()), Stored.class);
+  }
+
+  private String source() {
+    return term.setup().slot().system();
   }
 
   private String path() {
