@@ -1,5 +1,6 @@
 package tidemark.it.reading;
 
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 
@@ -30,13 +31,20 @@ class HeadLockOrderTest {
           AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
       """;
 
+  private static final String SPENT_VIEWS =
+      "SELECT count(*) FROM tidemark_data.spent JOIN pg_class ON oid = relation WHERE relkind = 'v'";
+
   /** A comment locks the view alone, as a read does just before it locks the tables under it. */
   @Test
-  void nothingUnderAViewIsLockedBeforeIt() throws SQLException {
+  void nothingUnderAViewIsLockedBeforeIt() throws Exception {
     Pairing pairing = Pairing.OLD_TO_NEW_SHARDS;
     Database source = Servers.newDatabase(pairing.from);
     source.execute("CREATE TABLE teams (id int PRIMARY KEY)");
     source.execute("CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1)");
+    source.execute(
+        "CREATE TABLE events (day int PRIMARY KEY) PARTITION BY LIST (day);"
+            + " CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);"
+            + " CREATE TABLE events_2 PARTITION OF events FOR VALUES IN (2)");
     try (Pairing.Running running =
         pairing.start(source, cluster -> cluster.set("apply.evict-after", "\"600s\""))) {
       Replication replication = running.replication();
@@ -55,7 +63,47 @@ class HeadLockOrderTest {
       }
       replication.assertSame();
       noViewIsKeptWhileAnotherIsWaitedFor(replication);
+      noSpentViewIsWaitedFor(replication);
     }
+  }
+
+  /**
+   * A reader keeps a parent's former view, and waits for another view that a schema change holds. It
+   * would get 40P01 if that change were waiting for the former view when it looks for a deadlock.
+   */
+  private static void noSpentViewIsWaitedFor(Replication replication) throws Exception {
+    Database head = replication.replica();
+    try (Connection reader = head.connect();
+        Statement reading = reader.createStatement();
+        Connection change = head.connect();
+        Statement changing = change.createStatement()) {
+      reading.execute("SET deadlock_timeout = '20ms'; BEGIN; LOCK events IN ACCESS SHARE MODE");
+      replication.source().execute("DROP TABLE events_1");
+      replication.awaitRows(head, SPENT_VIEWS, "1");
+      for (int round = 0; round < 20; round++) {
+        changing.execute("BEGIN READ WRITE; ALTER VIEW teams RESET (check_option)");
+        FutureTask<Boolean> waiting =
+            new FutureTask<>(
+                () ->
+                    reading.execute(
+                        "SAVEPOINT s; LOCK teams IN ACCESS SHARE MODE; ROLLBACK TO SAVEPOINT s"));
+        new Thread(waiting).start();
+        while (!waiting.isDone() && !hasWaitedPastItsCheck(changing)) {
+          changing.execute("SELECT tidemark_data.drop_spent() FROM generate_series(1, 20)");
+        }
+        changing.execute("ROLLBACK");
+        waiting.get();
+      }
+    }
+    replication.awaitRows(head, SPENT_VIEWS, "0");
+  }
+
+  private static boolean hasWaitedPastItsCheck(Statement asking) throws SQLException {
+    return asking
+        .executeQuery(
+            "SELECT FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"
+                + " AND relation = 'teams'::regclass AND waitstart < clock_timestamp() - interval '60ms'")
+        .next();
   }
 
   /** The reader of the second view may want the first next, and both would then wait. */

@@ -54,9 +54,13 @@ BEGIN
       AND NOT EXISTS (SELECT FROM tidemark_data.spent WHERE dependent IN (relation::oid, routine::oid, type::oid)));
 END $$;
 
+-- Drops the spent objects that nothing uses. It does not ask for a relation that another session has locked: the caller may
+-- hold a view that this session waits for, and even the shortest wait would then be a deadlock, which ends the reader.
 CREATE FUNCTION tidemark_data.drop_spent() RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 DECLARE
   due record;
+  locked oid[];
+  looked_at timestamptz := '-infinity';
   dropped int := 0;
   before int;
 BEGIN
@@ -74,6 +78,15 @@ BEGIN
           THEN tidemark_data.is_built_on(due.kind, due.id) END;
         CONTINUE;
       END IF;
+      -- Whoever locks it after a look is a whole deadlock_timeout away from its check, so a recent look will do.
+      IF due.kind = 'VIEW' AND clock_timestamp() > looked_at + interval '100ms' THEN
+        locked := ARRAY(
+          SELECT DISTINCT relation FROM pg_locks
+          WHERE relation IS NOT NULL AND pid IS DISTINCT FROM pg_backend_pid()
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
+        looked_at := clock_timestamp();
+      END IF;
+      CONTINUE WHEN due.kind = 'VIEW' AND due.id = ANY (locked);
       IF tidemark_data.target(due.kind, due.id) <> due.kind || ' ' || due.id THEN
         BEGIN
           PERFORM tidemark_data.drop_hook(due.id) WHERE due.kind = 'ROUTINE';
