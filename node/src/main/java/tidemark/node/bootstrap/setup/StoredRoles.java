@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.setup;
 
+import tidemark.core.log.QueuesId;
 import java.util.concurrent.atomic.AtomicReference;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.Znodes;
@@ -53,7 +54,7 @@ public final class StoredRoles {
 
   /** The queues of a replan go on where the last ended, so the roles on record still hold. */
   private void keepIfLater(RoleSet roles) {
-    if (roles.queues() == setup.queues() || setup.succeeds(roles.queues())) {
+    if (QueuesId.lineage(roles.queues()) == QueuesId.lineage(setup.queues())) {
       RoleSet own = new RoleSet(setup.queues(), roles.version(), roles.json());
       latest.updateAndGet(known -> own.version() > known.version() ? own : known);
     }

@@ -34,47 +34,17 @@ import tidemark.node.io.source.Source;
 class SchemaHistoryTest {
   private static final int COMMITS = 200;
 
-  private static final String CLUSTER =
-      """
-      source = "generator://localhost:1"
-      replica = "postgresql://replica/db"
-      [nodes.z]
-      port = %d
-      roles = ["coordination", "queue", "capture", "gate", "apply"]
-      """;
-
   private static final Catalog FIRST =
       Catalog.of(List.of(new Table(1, "s", "t", List.of(), List.of(), List.of(), List.of(), 0)));
 
-  private static final Setup SETUP =
-      new Setup(
-          VersionedFormat.STATE.written(),
-          "id",
-          new Source.Slot("", ""),
-          FIRST,
-          1,
-          1,
-          List.of(),
-          1,
-          Lsn.ZERO,
-          Lsn.ZERO,
-          Lsn.ZERO,
-          0,
-          false,
-          null);
+  private static final Setup SETUP = SetupFixture.setup(FIRST, 1, null);
 
   private final Scope scope = new Scope();
   private ZooKeeperSession zooKeeper;
 
   @BeforeEach
   void startZooKeeper(@TempDir Path folder) throws Exception {
-    Path file = folder.resolve("cluster.toml");
-    try (ServerSocket free = new ServerSocket(0)) {
-      Files.writeString(file, CLUSTER.formatted(free.getLocalPort() - 2));
-    }
-    Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
-    EmbeddedZooKeeper.start(scope, config, config.member("z"));
-    zooKeeper = scope.own(new ZooKeeperSession(config));
+    zooKeeper = SetupFixture.zooKeeper(scope, folder);
   }
 
   @AfterEach
