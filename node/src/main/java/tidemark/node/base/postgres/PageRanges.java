@@ -52,10 +52,14 @@ public record PageRanges(long count, int perPiece, long tableBytes) {
     return new PageRanges(heapBytes / pageBytes, perPiece, tableBytes);
   }
 
-  /** How many pages the table has now. */
+  /** How many pages the table has now. One that is dropped while this waits for it has no size. */
   public static long countOf(Session session, String table) throws SQLException {
-    return session.number(
-        "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int", table);
+    return session
+        .first(
+            "SELECT size / current_setting('block_size')::int FROM pg_relation_size(?::regclass) size WHERE size IS NOT NULL",
+            row -> row.getLong(1),
+            table)
+        .orElseThrow(() -> new SQLException("table " + table + " has been dropped", "42P01"));
   }
 
   /**
