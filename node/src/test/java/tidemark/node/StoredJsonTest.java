@@ -79,6 +79,7 @@ class StoredJsonTest {
           Map.entry("folder: direction.json", "node.base.config.Direction"),
           Map.entry("folder: overridden.json", "node.role.DataDir$Overridden"),
           Map.entry("folder: replicator.json", "node.role.DataDir$Owner"),
+          Map.entry("folder: topology-of-file.json", "node.base.config.Topology"),
           Map.entry("folder: topology.json", "node.base.config.Topology"),
           Map.entry("folder: run.json", "node.role.DataDir$Run"));
 

@@ -12,7 +12,7 @@ import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 
-/** What {@code tidemark nodes add} refuses. The scenario {@code failover} has the changes. */
+/** What {@code tidemark nodes add} and a node's start refuse. The scenario {@code failover} has the changes. */
 class NodesTest {
   @SideBySide
   @Test
@@ -48,6 +48,29 @@ class NodesTest {
       cluster.node("apply1").kill();
       source.execute("INSERT INTO items VALUES (1)");
       replication.awaitRows(replica, "TABLE items", "1");
+
+      aRestartRefusesOnlyAnEditThatNoCommandHasTakenUp(replication);
     }
+  }
+
+  /** It begins with apply1 down. */
+  private static void aRestartRefusesOnlyAnEditThatNoCommandHasTakenUp(Replication replication) {
+    LocalCluster cluster = replication.cluster();
+    Database east = Servers.newDatabase();
+    cluster.set("sites.east.replica", east.uri());
+    cluster.node("apply1").restart();
+    assertThat(finish(cluster.node("apply1"), 2)).contains("add site east", "tidemark reload");
+
+    // The node is down during the reload, and so has an older record than its file.
+    finish(cluster.command("reload"), 0);
+    cluster.node("apply1").restart();
+    replication.awaitRows(east, "TABLE items", "1");
+
+    // Now the record is the newer one.
+    finish(cluster.command("nodes", "remove", "apply2"), 0);
+    cluster.node("apply1").kill();
+    cluster.node("apply1").restart();
+    replication.source().execute("UPDATE items SET k = 2");
+    replication.awaitRows(east, "TABLE items", "2");
   }
 }

@@ -1,5 +1,9 @@
 package tidemark.it.commands;
 
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.cluster.Znodes;
+import tidemark.node.command.topology.OwnSettings;
+import tidemark.lab.rig.ReplicaLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Commands.json;
@@ -36,7 +40,7 @@ class ReloadTest {
 
   @SideBySide
   @Test
-  void aSiteTakesThePlaceOfTheFirstAndNoOldFileBringsThatBack() throws IOException {
+  void aSiteTakesThePlaceOfTheFirstAndNoOldFileBringsThatBack() throws Exception {
     try (Replication old = Replication.of(ITEMS)) {
       LocalCluster cluster = old.cluster();
       String file = "--config=" + cluster.configFile();
@@ -52,6 +56,19 @@ class ReloadTest {
 
       assertThat(finish(cluster.command("retire", "replica", "--yes"), 2))
           .contains("No other site");
+
+      // A role is the same under another name, and so is the grant that the source has given it.
+      String clerk = "clerk_of_" + old.replica().name();
+      old.source().execute("CREATE ROLE " + clerk, "GRANT SELECT ON items TO " + clerk);
+      String mayRead = "SELECT has_table_privilege(oid, 'items', 'SELECT') FROM pg_roles WHERE rolname = '%s'";
+      old.awaitRows(old.replica(), mayRead.formatted(clerk), "t");
+      try (ReplicaLock unused =
+          new ReplicaLock(old.replica(), "LOCK tidemark_data.followed IN SHARE MODE")) {
+      old.replica().execute("ALTER ROLE %1$s RENAME TO renamed_%1$s".formatted(clerk));
+      assertThat(OwnSettings.of(cluster.config().site("replica")).toString())
+          .contains(reader)
+          .doesNotContain(clerk);
+      }
 
       Database next = Servers.newDatabase();
       next.execute("CREATE TABLE mine ()");
@@ -84,6 +101,9 @@ class ReloadTest {
       String lastFile = Files.readString(cluster.configFile());
       old.run().kill();
       Files.writeString(cluster.configFile(), firstFile);
+      old.run().restart();
+      assertThat(finish(old.run(), 2)).contains("no site would be left", "tidemark reload");
+      Files.writeString(cluster.configFile(), lastFile);
       old.run().restart();
       old.source().execute("UPDATE items SET v = 3");
       old.awaitRows(next, SUM, "300");
@@ -223,7 +243,44 @@ class ReloadTest {
 
   @SideBySide
   @Test
-  void aDeadSiteIsRetiredAndAnotherReplicatorAtItsAddressIsLeftAlone() {
+  void aRestartOfRunTakesUpAnEditedFileAfterAReloadToo() {
+    try (Replication replication = Replication.of(ITEMS)) {
+      LocalCluster cluster = replication.cluster();
+      replication.assertSame();
+      Database east = Servers.newDatabase();
+      cluster.set("sites.east.replica", east.uri());
+      finish(cluster.command("reload", "--config=" + cluster.configFile()), 0);
+      replication.awaitRows(east, SUM, "100");
+
+      replication.run().kill();
+      Database west = Servers.newDatabase();
+      cluster.unset("sites.east");
+      cluster.set("sites.west.replica", west.uri());
+      replication.run().restart();
+      replication.source().execute("UPDATE items SET v = 2");
+      replication.awaitRows(west, SUM, "200");
+      assertThat(east.value(SUM)).isEqualTo("100");
+
+      replication.run().kill();
+      cluster.set("sites.east.replica", east.uri());
+      replication.run().restart();
+      replication.awaitRows(east, SUM, "200");
+
+      finish(cluster.command("retire", "west", "--yes"), 0);
+      replication.run().kill();
+      cluster.unset("sites.west");
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE items SET v = 3");
+      replication.run().kill();
+      cluster.set("sites.west.replica", west.uri());
+      replication.run().restart();
+      assertThat(finish(replication.run(), 2)).contains("site west has been retired");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSiteThatIsDownIsNotClosedAndAnotherReplicatorAtItsAddressIsLeftAlone() throws Exception {
     Database source = Servers.newDatabase();
     source.execute(ITEMS);
     try (Postgres server = Postgres.start(Map.of());
@@ -232,14 +289,32 @@ class ReloadTest {
                 source,
                 Servers.newDatabase(),
                 cluster ->
-                    cluster.set("sites.west.replica", server.createDatabase("west").uri()))) {
+                    cluster
+                        .shape(ClusterShape.parse("coordination+queue+capture+gate+apply"))
+                        .set("sites.west.replica", server.createDatabase("west").uri()))) {
       Database west = server.database("west");
       first.awaitRows(first.replica(), SUM, "100");
       first.awaitRows(west, SUM, "100");
-      String drop = "DROP DATABASE west WITH (FORCE)";
-      eventually(() -> assertThat(refusal(server.database("postgres"), drop)).isEmpty());
-      assertThat(finish(first.cluster().command("retire", "west", "--yes"), 0))
+      finish(first.cluster().command("cutoff", "create", "books"), 0);
+      eventually(() -> assertThat(recordsOf("west", first)).contains("server", "cutoffs"));
+
+      // Only the site that is down has shown the update.
+      try (ReplicaLock unused =
+          new ReplicaLock(first.replica(), "LOCK tidemark.consistent IN SHARE MODE")) {
+        source.execute("UPDATE items SET v = 2");
+        first.awaitRows(west, SUM, "200");
+        server.stop();
+        assertThat(finish(first.cluster().command("retire", "west", "--yes", "--timeout=2s"), 1))
+            .contains("site replica has not reached", "Nothing was changed");
+      }
+      assertThat(finish(first.cluster().command("retire", "west", "--yes"), 1))
           .contains("could not close");
+      assertThat(recordsOf("west", first)).contains("server");
+
+      server.restart();
+      server.database("postgres").execute("DROP DATABASE west WITH (FORCE)");
+      finish(first.cluster().command("retire", "west", "--yes"), 0);
+      assertThat(recordsOf("west", first)).isEmpty();
 
       server.createDatabase("west");
       Database otherSource = Servers.newDatabase();
@@ -316,6 +391,18 @@ class ReloadTest {
       replication.replica().execute("UPDATE items SET v = 2");
       assertThat(replication.replica().value(SUM)).isEqualTo("200");
       replication.awaitRows(west, SUM, "100");
+    }
+  }
+
+  /** The kinds of the znodes at the top that are about a site of one server. */
+  private static List<String> recordsOf(String site, Replication replication) throws Exception {
+    String suffix = Znodes.ofSite("-", site);
+    try (ZooKeeperSession zooKeeper = new ZooKeeperSession(replication.cluster().config())) {
+      zooKeeper.awaitConnection();
+      return zooKeeper.children("").stream()
+          .filter(name -> name.endsWith(suffix))
+          .map(name -> name.replace(suffix, ""))
+          .toList();
     }
   }
 

@@ -46,6 +46,7 @@ public final class DataDir implements AutoCloseable {
   private static final String OWNER = "replicator.json";
   private static final String DIRECTION = "direction.json";
   private static final String TOPOLOGY = "topology.json";
+  private static final String TOPOLOGY_OF_FILE = "topology-of-file.json";
   private static final String CERTIFICATES = "own-certs";
   private static final List<String> OURS =
       List.of(
@@ -63,6 +64,8 @@ public final class DataDir implements AutoCloseable {
           DIRECTION + ".new",
           TOPOLOGY,
           TOPOLOGY + ".new",
+          TOPOLOGY_OF_FILE,
+          TOPOLOGY_OF_FILE + ".new",
           FORMAT,
           FORMAT + ".new",
           LOCK);
@@ -191,15 +194,32 @@ public final class DataDir implements AutoCloseable {
 
   /** The sites and nodes after the last change that the node has learnt of. */
   static Topology topology(Path path) {
-    try {
-      return Json.read(Files.readString(path.resolve(TOPOLOGY)), Topology.class);
-    } catch (IOException | UncheckedIOException e) {
-      return Topology.AS_CONFIGURED;
-    }
+    return readTopology(path.resolve(TOPOLOGY)).orElse(Topology.AS_CONFIGURED);
   }
 
   public static void recordTopology(Path path, Topology topology) throws IOException {
-    AtomicFileWriter.write(path.resolve(TOPOLOGY), AtomicFileWriter.SECRET, Json.write(topology));
+    writeTopology(path.resolve(TOPOLOGY), topology);
+  }
+
+  /** The sites and nodes that the node's file had when it last agreed with those in force. */
+  static Optional<Topology> topologyOfFile(Path path) {
+    return readTopology(path.resolve(TOPOLOGY_OF_FILE));
+  }
+
+  static void recordTopologyOfFile(Path path, Topology topology) throws IOException {
+    writeTopology(path.resolve(TOPOLOGY_OF_FILE), topology);
+  }
+
+  private static Optional<Topology> readTopology(Path file) {
+    try {
+      return Optional.of(Json.read(Files.readString(file), Topology.class));
+    } catch (IOException | UncheckedIOException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static void writeTopology(Path file, Topology topology) throws IOException {
+    AtomicFileWriter.write(file, AtomicFileWriter.SECRET, Json.write(topology));
   }
 
   /** The single node that {@code run} is. */

@@ -1,5 +1,7 @@
 package tidemark.node.role;
 
+import java.util.concurrent.TimeUnit;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ import tidemark.node.io.replica.RetiredCheck;
 public final class KnownTopology {
   private static final Logger LOG = LoggerFactory.getLogger(KnownTopology.class);
   private static final long POLL_MILLIS = 200;
+  private static final long PATIENCE_SECONDS = 60;
   private static final Map<String, String> BRIEFLY = Map.of("loginTimeout", "10");
 
   private final Path dataDir;
@@ -47,6 +50,9 @@ public final class KnownTopology {
   private final CountDownLatch heard = new CountDownLatch(1);
   private volatile Task onChange = () -> {};
   private volatile Topology known;
+
+  /** The version with which the file was last compared. Only the thread that follows uses it. */
+  private long remembered = -1;
 
   /** The last reading of the file since the start. */
   private volatile Optional<Config> file = Optional.empty();
@@ -90,6 +96,24 @@ public final class KnownTopology {
     }
   }
 
+  /**
+   * For a {@code run}, which has no other node to agree with: an edit of its file takes effect, as
+   * it does before the first reload. The checks of the start come afterwards.
+   */
+  public void takeUpEdits(Config given, KnownDirection direction) {
+    Optional<TopologyEdit> pending =
+        new FileEdits(dataDir, direction::applyTo)
+            .pending(known, given, site -> !RetiredCheck.isRetired(site));
+    if (pending.isPresent()) {
+      TopologyEdit edit = pending.get();
+      if (!edit.problems().isEmpty()) {
+        throw new ConfigException(edit.problems());
+      }
+      known = known.followedBy(edit.before(), edit.after(), System.currentTimeMillis());
+      LOG.info("the file has been edited, so this start will: {}", String.join("; ", edit.lines()));
+    }
+  }
+
   /** The task runs before the node says that it has taken a change up. */
   public void onChange(Task task) {
     onChange = task;
@@ -100,8 +124,15 @@ public final class KnownTopology {
     heard.await();
   }
 
-  /** Keeps {@code live} up to date, and answers the commands that change it. */
-  void follow(Scope scope, Config given, String self, ZooKeeperSession zooKeeper, LiveConfig live) {
+  /**
+   * Keeps {@code live} up to date, and answers the commands that change it.
+   *
+   * @param isOwnFile false for a node within a command, whose file need not be the node's
+   */
+  void follow(Scope scope, Config given, boolean isOwnFile, String self, ZooKeeperSession zooKeeper, LiveConfig live) {
+    Optional<FileEdits> edits =
+        Optional.of(new FileEdits(dataDir, live::directed)).filter(unused -> isOwnFile);
+    edits.ifPresent(it -> scope.spawn("comparing the file", () -> compare(it, given, self, live)));
     scope.spawnWithRetry(
         new Retry("watching the sites and nodes"),
         unused -> {
@@ -110,12 +141,22 @@ public final class KnownTopology {
               ;
               Thread.sleep(POLL_MILLIS)) {
             zooKeeper.awaitConnection();
-            exchange(records, given, live);
+            Topology earlier = known;
+            exchange(records, records.glance(), given, live);
+            if (heard.getCount() > 0 && edits.isPresent() && differs(edits.get(), known, given)) {
+              exchange(records, records.read(), given, live); // No old record may refuse a start.
+            }
+            if (heard.getCount() > 0 && edits.isPresent()) {
+              refuseEdits(edits.get(), given, self, live);
+            }
             heard.countDown();
+            // Afterwards, so that a full disk holds up only the answer.
             if (said.version() != known.version()) {
-              // Afterwards, so that a full disk holds up only the answer.
               DataDir.recordTopology(dataDir, known);
               onChange.run();
+            }
+            if (edits.isPresent() && remembered != known.version()) {
+              rememberFile(edits.get(), given, earlier);
             }
             long answered = said.proposal();
             Optional<Proposal> proposal =
@@ -137,8 +178,8 @@ public final class KnownTopology {
         });
   }
 
-  private void exchange(TopologyRecords records, Config given, LiveConfig live) throws Exception {
-    Topology stored = records.glance();
+  private void exchange(TopologyRecords records, Topology stored, Config given, LiveConfig live)
+      throws Exception {
     if (known.isLaterThan(stored)) {
       boolean unused = records.replace(stored.version(), known);
     } else if (stored.isLaterThan(known)) {
@@ -157,13 +198,50 @@ public final class KnownTopology {
     }
   }
 
-  /** Says so if the file has sites or nodes that do not count. */
-  void compare(Config asWritten, Config inForce) {
-    List<String> unseen = TopologyEdit.toFile(inForce, asWritten, site -> false).lines();
-    if (known.version() > 0 && !unseen.isEmpty()) {
+  private boolean differs(FileEdits edits, Topology topology, Config given) {
+    return !edits.differences(topology, file.orElse(given)).isEmpty();
+  }
+
+  /** A file that was copied here after the last change agrees with the {@code earlier} record. */
+  private void rememberFile(FileEdits edits, Config given, Topology earlier) throws IOException {
+    boolean agrees =
+        !differs(edits, known, given) || (earlier.version() > 0 && !differs(edits, earlier, given));
+    if (agrees || DataDir.topologyOfFile(dataDir).isEmpty()) {
+      edits.remember(file.orElse(given));
+    }
+    remembered = known.version();
+  }
+
+  /**
+   * Says so if the file differs. A reload may have taken an edit up while this node was down, so
+   * that is refused only once ZooKeeper has been asked, or has not answered for long.
+   */
+  private void compare(FileEdits edits, Config given, String self, LiveConfig live)
+      throws InterruptedException {
+    List<String> unseen = edits.differences(known, given);
+    if (!unseen.isEmpty()) {
       LOG.warn(
-          "the sites and nodes are those of the last \"tidemark reload\" or \"retire\", and this file differs. A reload with it would: {}",
+          "this file differs from the sites and nodes that were last in force here. \"tidemark reload\" with it would: {}",
           String.join("; ", unseen));
+      if (!heard.await(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+        refuseEdits(edits, given, self, live);
+      }
+    }
+  }
+
+  /** A node that is not in the cluster waits for the command that adds it. */
+  private void refuseEdits(FileEdits edits, Config given, String self, LiveConfig live) {
+    Optional<TopologyEdit> pending =
+        live.get().hasMember(self)
+            ? edits.pending(known, file.orElse(given), site -> false)
+            : Optional.empty();
+    if (pending.isPresent()) {
+      throw new ConfigException(
+          "the file's sites or nodes have been edited, and a restart does not change them",
+          "A command has changed them before, so all nodes go by one record. The edit would: %s."
+              .formatted(String.join("; ", pending.get().lines())),
+          "While the other nodes run, run \"tidemark reload\", or \"tidemark retire\" to take a site out, or \"tidemark nodes\" for a queue or coordination node."
+              + " Or stop all nodes, and run \"tidemark reload --stopped\" on each machine. Then start this node again.");
     }
   }
 

@@ -98,7 +98,6 @@ public final class Node {
       Supplier<TableSelection> selection)
       throws Exception {
     Node node = new Node(config, self, direction, topology, Optional.of(selection));
-    topology.compare(direction.applyTo(config), node.live.get());
     Thread onSignal = new Thread(() -> stopAndHalt(node.handOver, node.roles, node.servers));
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
@@ -159,7 +158,7 @@ public final class Node {
     ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(live));
     new ExistingPathCheck(config, DataDir.replicators(config)).awaitPassing(zooKeeper);
     LedgerClient ledgers = servers.own(new LedgerClient(live, zooKeeper));
-    topology.follow(roles, given, self.name(), zooKeeper, live);
+    topology.follow(roles, given, selection.isPresent(), self.name(), zooKeeper, live);
     if (!config.isAlone()) {
       LiveNodes.announce(roles, zooKeeper, self);
       roles.spawnWithRetry(

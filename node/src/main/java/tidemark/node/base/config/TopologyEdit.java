@@ -108,6 +108,9 @@ public record TopologyEdit(Config before, Config after) {
       if (was.waitsForClosedTables() != site.waitsForClosedTables()) {
         lines.add("change on-closed-table of site " + site.name());
       }
+      if (was.layout() != site.layout()) {
+        lines.add("change the layout of site " + site.name());
+      }
     }
     before.members().stream()
         .filter(node -> !after.hasMember(node.name()))

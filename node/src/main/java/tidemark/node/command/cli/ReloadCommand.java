@@ -1,5 +1,6 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.io.replica.RetiredCheck;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
-import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.config.TopologyEdit;
 import tidemark.node.base.postgres.Database;
@@ -35,7 +35,7 @@ import tidemark.node.status.LsnWaiter;
       "%nExamples:",
       "  tidemark reload --config tidemark.toml --dry-run",
       "  tidemark reload --config tidemark.toml --like east=replica",
-      "%nFrom then on, only this command and \"tidemark retire\" change the sites and nodes."
+      "%nFrom then on, a cluster's node refuses to start with an edit that no reload has taken up."
     })
 final class ReloadCommand implements Callable<Integer> {
   /** {@code nodes} are those that have taken the changes up. */
@@ -77,7 +77,7 @@ final class ReloadCommand implements Callable<Integer> {
       Config found = replicator.configBeforeAMove();
       TopologyChange change =
           stopped ? TopologyChange.ofStopped(scope, found) : TopologyChange.ofRunning(scope, found);
-      TopologyEdit edit = TopologyEdit.toFile(change.current(), file, ReloadCommand::isEmptied);
+      TopologyEdit edit = TopologyEdit.toFile(change.current(), file, RetiredCheck::isEmptied);
       if (!stopped) {
         refuseRemovedSites(edit);
       }
@@ -124,21 +124,6 @@ final class ReloadCommand implements Callable<Integer> {
           "the file lacks site " + name,
           "The site may still have readers.",
           "Put it back, or run \"tidemark retire %s\" first.".formatted(name));
-    }
-  }
-
-  private static boolean isEmptied(Site retired) {
-    try (Scope scope = new Scope()) {
-      for (DatabaseUri server : retired.servers()) {
-        if (Database.replica(server)
-            .open(scope, "check")
-            .queryBoolean("SELECT to_regnamespace('tidemark') IS NOT NULL")) {
-          return false;
-        }
-      }
-      return true;
-    } catch (SQLException e) {
-      return false;
     }
   }
 

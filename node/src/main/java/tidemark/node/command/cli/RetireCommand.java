@@ -8,7 +8,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tidemark.core.Problem;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
@@ -29,8 +28,7 @@ import tidemark.node.command.topology.TopologyChange;
       "%nThe site may stay in the configuration file."
     })
 final class RetireCommand implements Callable<Integer> {
-  /** {@code notClosed} are the site's servers that did not answer. */
-  private record Result(boolean retired, String site, List<Problem> notClosed) {}
+  private record Result(boolean retired, String site) {}
 
   @Parameters(paramLabel = "SITE", description = "The site's name.")
   private String name;
@@ -63,11 +61,12 @@ final class RetireCommand implements Callable<Integer> {
             "Site %s will refuse all readers, for good. Go on?".formatted(name),
             "nothing was changed");
       }
-      List<Problem> open = dryRun ? List.of() : retirement.carryOut(edit);
-      open.forEach(problem -> System.err.println("WARNING: " + problem));
+      if (!dryRun) {
+        retirement.carryOut(edit);
+      }
       System.out.println(
           replicator.json
-              ? Json.write(new Result(!dryRun, name, open))
+              ? Json.write(new Result(!dryRun, name))
               : dryRun
                   ? "Site %s can be retired. Nothing was changed.".formatted(name)
                   : "Site %s is retired.".formatted(name));

@@ -60,7 +60,9 @@ final class RunCommand implements Callable<Integer> {
     boolean resuming = DataDir.wasUsed(dataDir);
     KnownDirection direction = new KnownDirection(dataDir, given);
     KnownTopology topology = new KnownTopology(dataDir, () -> databases.read(location));
-    if (!resuming) {
+    if (resuming) {
+      topology.takeUpEdits(given, direction);
+    } else {
       topology.leaveOutFormerSites(given);
       // Nothing is written meanwhile, so an address that was mistyped can simply be corrected.
       awaitUnlessStopped(() -> direction.passing(topology.applyTo(given), Preflight::awaitPassing));

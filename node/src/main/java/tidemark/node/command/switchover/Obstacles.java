@@ -76,7 +76,7 @@ record Obstacles(Config config, Site site) {
                 : "A row's shard depends on its table's OID, which is another on the new primary.",
             each.equals(site)
                 ? "Choose a site of one server." + PROMOTE
-                : "Take that site out of the configuration, and add it again with empty databases afterwards.");
+                : "Take that site out with \"tidemark retire\". Afterwards, empty its databases and run \"tidemark reload\".");
       }
     }
   }
@@ -136,7 +136,7 @@ record Obstacles(Config config, Site site) {
                 new Problem(
                     "site %s does not answer readers".formatted(each.name()),
                     "Every site has to reach the source's last commit.",
-                    "See \"tidemark status\", or take the site out of the configuration."))
+                    "See \"tidemark status\", or take the site out with \"tidemark retire\"."))
         .toList();
   }
 

@@ -32,10 +32,12 @@ import tidemark.node.status.StatusClient;
  * @param timeout how long another site may take to reach an LSN
  */
 public record Retirement(TopologyChange change, Site site, Duration timeout) {
-  /** A head may refuse readers for a moment, while a gate starts. */
-  private static final int LOOKS_FOR_AN_HEIR = 20;
+  /** While a gate starts, it has no LSN and a head may refuse readers. */
+  private static final int LOOKS = 20;
 
   private static final long LOOK_MILLIS = 500;
+
+  private static final String NO_SUCH_DATABASE = "3D000";
 
   /** A pin's name is its LSN. */
   private static final String PIN = "\\p{XDigit}+/\\p{XDigit}+";
@@ -61,7 +63,7 @@ public record Retirement(TopologyChange change, Site site, Duration timeout) {
     }
     List<Site> heirs = heirs();
     for (int looks = 0;
-        heirs.isEmpty() && config.sites().size() > 1 && looks < LOOKS_FOR_AN_HEIR;
+        heirs.isEmpty() && config.sites().size() > 1 && looks < LOOKS;
         looks++) {
       Thread.sleep(LOOK_MILLIS);
       heirs = heirs();
@@ -80,8 +82,8 @@ public record Retirement(TopologyChange change, Site site, Duration timeout) {
     return Optional.of(edit);
   }
 
-  /** Returns the servers that could not be closed. */
-  public List<Problem> carryOut(Optional<TopologyEdit> edit) throws Exception {
+  /** Fails unless every server of the site is closed. It can then be repeated. */
+  public void carryOut(Optional<TopologyEdit> edit) throws Exception {
     // Asked first: a head may refuse readers for a moment while the gate starts again.
     List<Site> heirs = heirs();
     if (edit.isPresent()) {
@@ -90,7 +92,7 @@ public record Retirement(TopologyChange change, Site site, Duration timeout) {
     String hint =
         "Site %s is out of the configuration, and may still answer readers. Repeat this command to close it."
             .formatted(site.name());
-    change.forget(site, hint);
+    change.awaitGateWithout(site, hint);
     awaitHeirs(
         heirs.isEmpty()
             ? edit.map(TopologyEdit::after).orElse(change.current()).sites().subList(0, 1)
@@ -101,14 +103,20 @@ public record Retirement(TopologyChange change, Site site, Duration timeout) {
       try {
         RetiredCheck.close(server);
       } catch (SQLException e) {
-        open.add(
-            new Problem(
-                "could not close " + server,
-                Database.firstLine(e),
-                "If that server still runs, stop it, or repeat this command."));
+        if (!isDropped(e)) {
+          open.add(new Problem("could not close " + server, Database.firstLine(e), hint));
+        }
       }
     }
-    return open;
+    if (!open.isEmpty()) {
+      throw new ProblemException(open);
+    }
+    // Only now: the records say which head has the lease, and which server may still answer.
+    change.forget(site);
+  }
+
+  private static boolean isDropped(SQLException refusal) {
+    return NO_SUCH_DATABASE.equals(refusal.getSQLState());
   }
 
   /** Another replicator may have been given the address of a site that was dead or retired. */
@@ -131,20 +139,39 @@ public record Retirement(TopologyChange change, Site site, Duration timeout) {
   }
 
   private void awaitHeirs(List<Site> heirs, String hint) throws Exception {
-    Lsn last =
-        stillOurs(site.readerEndpoints()).stream()
-            .map(Retirement::published)
-            .reduce(Lsn.ZERO, Lsn::max);
+    Lsn last = Lsn.ZERO;
+    for (DatabaseUri server : stillOurs(site.readerEndpoints())) {
+      Optional<Lsn> published = published(server);
+      last = last.max(published.isPresent() ? published.get() : gateLsn(hint));
+    }
     for (Site heir : heirs) {
       LsnWaiter waiter = LsnWaiter.at(heir, () -> Optional.of(change.current()));
       if (waiter.await(last, Optional.of(timeout)).isEmpty()) {
         throw new ProblemException(
-            "site %s has not reached %s, which site %s has shown"
+            "site %s has not reached %s, which site %s may have shown"
                 .formatted(heir.name(), last, site.name()),
             waiter.explain(last),
             hint);
       }
     }
+  }
+
+  /** No site has published more than this, so it stands in for a server that does not answer. */
+  private Lsn gateLsn(String hint) throws InterruptedException {
+    for (int looks = 0; looks < LOOKS; looks++, Thread.sleep(LOOK_MILLIS)) {
+      Optional<Lsn> gate =
+          StatusClient.ask(change.current())
+              .map(Status::gateLsn)
+              .map(Lsn::parse)
+              .filter(lsn -> !lsn.equals(Lsn.ZERO));
+      if (gate.isPresent()) {
+        return gate.get();
+      }
+    }
+    throw new ProblemException(
+        "what site %s has shown is unknown".formatted(site.name()),
+        "One of its servers does not answer, and neither does a gate.",
+        hint);
   }
 
   /** A site that was filled from the source lacks the earlier cut-offs. */
@@ -188,15 +215,16 @@ public record Retirement(TopologyChange change, Site site, Duration timeout) {
     }
   }
 
-  /** Zero for a server that is down, empty or promoted. */
-  static Lsn published(DatabaseUri server) {
+  /** Zero for a database that is empty, dropped or promoted, and empty if it does not answer. */
+  static Optional<Lsn> published(DatabaseUri server) {
     try (Scope scope = new Scope()) {
       Session session = Database.replica(server).open(scope, "retire");
-      return PromotedCheck.isPromoted(session)
-          ? Lsn.ZERO
-          : new Lsn(session.number("SELECT coalesce(max(lsn), 0) FROM tidemark.consistent"));
+      return Optional.of(
+          PromotedCheck.isPromoted(session) || !session.hasRelation("tidemark.consistent")
+              ? Lsn.ZERO
+              : new Lsn(session.number("SELECT coalesce(max(lsn), 0) FROM tidemark.consistent")));
     } catch (SQLException e) {
-      return Lsn.ZERO;
+      return isDropped(e) ? Optional.of(Lsn.ZERO) : Optional.empty();
     }
   }
 }

@@ -64,8 +64,8 @@ record ServerCheck(TopologyEdit edit, Setup setup) {
 
   /** Tells a copy under a new address from one that was removed earlier, and has fallen behind. */
   private static boolean hasAllOf(Copy leaving, Copy other) {
-    Lsn shown = Retirement.published(leaving.uri());
-    return Retirement.published(other.uri()).covers(shown);
+    Lsn shown = Retirement.published(leaving.uri()).orElse(Lsn.ZERO);
+    return Retirement.published(other.uri()).orElse(Lsn.ZERO).covers(shown);
   }
 
   private List<DatabaseUri> following() throws InterruptedException {

@@ -200,6 +200,12 @@ public final class TopologyChange {
       return Set.of();
     }
 
+    // An earlier site of that name has left its records if it could not be closed.
+    for (Site site : edit.addedSites()) {
+      if (current.topology().retired().stream().anyMatch(it -> it.name().equals(site.name()))) {
+        forget(site);
+      }
+    }
     if (!records.get().replace(current.topology().version(), next)) {
       throw new ProblemException(
           "another command has changed the sites or nodes meanwhile", "", "Repeat this one.");
@@ -211,8 +217,8 @@ public final class TopologyChange {
         .keySet();
   }
 
-  /** Waits for a gate that no longer feeds the site, and removes what the earlier ones recorded. */
-  void forget(Site site, String hint) throws Exception {
+  /** Waits for a gate that no longer feeds the site. */
+  void awaitGateWithout(Site site, String hint) throws Exception {
     for (long began = System.nanoTime();
         StatusClient.ask(current)
             .filter(now -> !now.sites().isEmpty() && now.site(site.name()).isEmpty())
@@ -222,7 +228,11 @@ public final class TopologyChange {
         throw new ProblemException("no gate has taken the change up", "", hint);
       }
     }
-    records.orElseThrow().forgetSite(site.name());
+  }
+
+  /** Removes what the gates have recorded of a site that none of them feeds. */
+  void forget(Site site) throws Exception {
+    records.orElseThrow().forgetSite(site);
   }
 
   private Topology topologyAfter(TopologyEdit edit) {

@@ -1,5 +1,7 @@
 package tidemark.node.io.cluster;
 
+import tidemark.node.base.config.Site;
+import tidemark.node.base.config.Copy;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
@@ -74,10 +76,12 @@ public record TopologyRecords(ZooKeeperSession zooKeeper) {
   }
 
   /** What the gate has recorded of a site must not pass to a later one of the same name. */
-  public void forgetSite(String site) throws Exception {
-    for (String prefix :
-        List.of(Znodes.ACTIVE_HEADS, Znodes.SITE_NODES, Znodes.DECLARED_INDEXES, Znodes.PROMOTED)) {
-      zooKeeper.delete(Znodes.ofSite(prefix, site));
+  public void forgetSite(Site site) throws Exception {
+    for (String prefix : Znodes.OF_A_SITE) {
+      zooKeeper.delete(Znodes.ofSite(prefix, site.name()));
+    }
+    for (Copy copy : site.copies()) {
+      zooKeeper.delete(Znodes.ofSite(Znodes.CUTOFFS, copy.name()));
     }
   }
 

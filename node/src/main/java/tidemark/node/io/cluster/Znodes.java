@@ -3,6 +3,7 @@ package tidemark.node.io.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * The path of everything that Tidemark keeps in ZooKeeper, below {@code /tidemark}. One that ends
@@ -42,6 +43,10 @@ public final class Znodes {
   public static final String CUTOFFS = "/cutoffs-";
   public static final String DECLARED_INDEXES = "/declared-indexes/";
   public static final String PROMOTED = "/promoted-";
+
+  /** Those that a site's name completes. They are removed when the site is retired. */
+  static final List<String> OF_A_SITE =
+      List.of(ACTIVE_HEADS, SITE_NODES, SINGLE_SERVERS, DECLARED_INDEXES, PROMOTED);
 
   // Elections and membership.
   public static final String EPOCHS = "/epoch/";

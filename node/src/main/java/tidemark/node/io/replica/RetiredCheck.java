@@ -68,6 +68,22 @@ public final class RetiredCheck {
                 "Name a site that is in use."));
   }
 
+  /** Whether all databases of a retired site answer, and are ready to be filled again. */
+  public static boolean isEmptied(Site retired) {
+    try (Scope scope = new Scope()) {
+      for (DatabaseUri server : retired.servers()) {
+        if (Database.replica(server)
+            .open(scope, "check", BRIEFLY)
+            .queryBoolean("SELECT to_regnamespace('tidemark') IS NOT NULL")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (SQLException | ProblemException e) {
+      return false;
+    }
+  }
+
   /** False also if its first copy does not answer. */
   public static boolean isRetired(Site site) {
     try (Scope scope = new Scope()) {

@@ -204,6 +204,6 @@ final class ReplanRequests {
     return new ProblemException(
         "copy %s cannot take part in a replan".formatted(copy.name()),
         why,
-        "Try again when \"tidemark status\" shows it current, or take it out of the configuration.");
+        "Try again when \"tidemark status\" shows it current, or take it out of the configuration and run \"tidemark reload\", or \"tidemark retire\" for a whole site.");
   }
 }

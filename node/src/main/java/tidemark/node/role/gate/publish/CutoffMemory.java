@@ -1,8 +1,5 @@
 package tidemark.node.role.gate.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.controller.CopyEvent;
@@ -30,7 +27,7 @@ final class CutoffMemory {
   CutoffMemory(LeaderTerm term, String copy) {
     this.term = term;
     this.copy = copy;
-    path = Znodes.CUTOFFS + HexFormat.of().formatHex(copy.getBytes(UTF_8));
+    path = Znodes.ofSite(Znodes.CUTOFFS, copy);
   }
 
   /** Runs after each pass of the copy's collector. */

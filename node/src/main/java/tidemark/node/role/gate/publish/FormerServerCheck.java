@@ -1,10 +1,7 @@
 package tidemark.node.role.gate.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.security.SecureRandom;
 import java.sql.SQLException;
-import java.util.HexFormat;
 import java.util.Optional;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Session;
@@ -38,7 +35,7 @@ final class FormerServerCheck {
   FormerServerCheck(LeaderTerm term, Copy copy) {
     this.term = term;
     location = copy.uri().location();
-    path = Znodes.SINGLE_SERVERS + HexFormat.of().formatHex(copy.site().getBytes(UTF_8));
+    path = Znodes.ofSite(Znodes.SINGLE_SERVERS, copy.site());
   }
 
   void require(Session session, ServerIdentity server) throws Exception {

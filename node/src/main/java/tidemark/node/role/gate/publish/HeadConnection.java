@@ -204,7 +204,7 @@ public final class HeadConnection {
       throw new IOException(
           "the head stays closed, since its site has been promoted on "
               + new TreeSet<>(locations)
-              + "; to replicate there again, empty those servers or take them out of the configuration");
+              + "; to replicate there again, empty those servers or take them out of the configuration and run \"tidemark reload\"");
     }
   }
 
