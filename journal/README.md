@@ -119,6 +119,7 @@ Start here.
 | [changing-sites](changing-sites.md) | Adding and retiring sites and nodes with no restart |
 | [more-readers](more-readers.md) | Full copies behind a balancer |
 | [replan](replan.md) | Changing the channels at one LSN |
+| [merging-growth](merging-growth.md) | What conflicted when those two met the fixes of format 7; an edited file after a reload |
 | [switchover](switchover.md) | Reversing the direction, with no table copied |
 | [quick-promotion](quick-promotion.md) | Stopping writes for seconds, whatever the number and size of the tables |
 | [definitions-from-outside](definitions-from-outside.md) | Collecting the defaults, constraints, views and grants that promotion needs |

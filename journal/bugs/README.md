@@ -38,7 +38,6 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Stop | [A value that PostgreSQL cannot read in, such as the lowest `interval`, closes its table](the-lowest-interval-closes-its-table.md) |
 | Stop | [After new queues, a waiting site refuses readers if only its spare copy has the whole state](waiting-site-refuses-if-only-its-spare-copy-is-whole.md) |
 | Stop | [After the first switchover with an offset, waiting for an earlier LSN times out](waiting-for-an-lsn-from-before-an-offset-times-out.md) |
-| Stop | [Beside a promoted first site, `resync --all` and a start without the data directory are refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
 | Stop | [Some queries that need a real table are refused](queries-that-need-a-table-are-refused.md) |
 | Stop | [The spare copy of a promoted site is still fed, and never removes old row versions](spare-copy-of-a-promoted-site-keeps-old-versions.md) |
 | Stop | [Two kinds of old disk keep the replica closed until an operator acts](some-old-disks-need-an-operator.md) |
@@ -439,6 +438,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [`promote --replica COPY` left the head answering, and could make two primaries](a-copy-was-promoted-beside-its-head.md) |
 | Wrong answer | [`promote` reported success on a site that was restored to its time as the primary](promote-took-a-restored-former-primary-for-promoted.md) |
 | Wrong answer | [`resync --all` moved the consistent LSN backward if the replica was restored with the source](resync-went-below-what-restored-copies-had-shown.md) |
+| Wrong answer | [`retire` exited with 0 beside a server that it could not reach](retire-succeeded-beside-a-server-that-was-down.md) |
 | Wrong answer | [`right()` in a generated column could differ between minor releases](right-differed-between-minor-releases.md) |
 | Wrong answer | [`verify` did not see what an `xml` value had lost, and a sync lost it needlessly](verify-did-not-see-what-xml-had-lost.md) |
 | Wrong answer | [`verify` exited with 0 though an index that it could not read in full was damaged](verify-does-not-read-indexes.md) |
@@ -504,6 +504,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A reader's grant passed to another table in a full resync](a-grant-passed-to-another-table-in-a-full-resync.md) |
 | Security | [A reading that was stored late brought back the roles of its time](a-late-reading-brought-back-old-roles.md) |
 | Security | [A renamed schema is open to roles that the source keeps out](a-renamed-schema-is-open-to-everyone.md) |
+| Security | [A replan forgot the recorded roles](a-replan-forgot-the-recorded-roles.md) |
 | Security | [A replica user's function ran with Tidemark's rights](a-replica-users-function-ran-with-tidemarks-rights.md) |
 | Security | [A resync of everything turned a user's view into a table's, with that user's grants](resync-of-all-took-over-a-users-view.md) |
 | Security | [A revoked intermediate authority was accepted if `root.crt` had it](a-revoked-intermediate-in-root-crt-was-accepted.md) |
@@ -587,6 +588,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`pg_database_owner` stood for the owner of the replica's database](pg-database-owner-stood-for-the-replicas-owner.md) |
 | Security | [`promote` beside a stopped `run` replicates a table that the file excludes](promotion-beside-a-stopped-run-takes-an-excluded-table.md) |
 | Security | [`promote` beside stopped nodes replicated a table that their file excludes](promotion-beside-stopped-nodes-takes-an-excluded-table.md) |
+| Security | [`reload --like` took a renamed role's grant from the source for the operator's own](reload-like-copied-a-renamed-roles-grant.md) |
 | Security | [`resync --all` beside a stopped `run` copied a table that the file excludes](resync-of-all-copied-an-excluded-table.md) |
 | Security | [`sslmode=verify-full` accepted a revoked certificate](verify-full-accepted-a-revoked-certificate.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
@@ -613,6 +615,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A commit that came again with other changes stopped the site](a-commit-that-comes-again-with-other-changes-stops-the-site.md) |
 | Stop | [A commit that was open across a renamed label passed for a restore](a-commit-across-a-renamed-label-passed-for-a-restore.md) |
 | Stop | [A commit whose changes were all rolled back was taken for a restore of the source](empty-commit-was-taken-for-a-restore.md) |
+| Stop | [A copied file could change another replicator's sites](a-copied-file-changed-another-replicators-sites.md) |
 | Stop | [A data directory from before the last `resync --all` stopped replication](data-directory-from-before-a-resync-of-all.md) |
 | Stop | [A declared GIN or partial index ended the compaction of undo](a-declared-index-ended-compaction.md) |
 | Stop | [A destroyed replicator's direction outranked its successor's](destroyed-replicators-direction-outranked-the-next.md) |
@@ -684,6 +687,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A replica's dump with a user's materialized view does not restore in one transaction](dump-with-a-users-materialized-view-does-not-restore.md) |
 | Stop | [A restart behind a large transaction filled the bookie's disk, and replication stopped](a-restart-filled-the-bookies-disk.md) |
 | Stop | [A restored head could not redefine a view whose column asks for the default collation](a-restored-head-could-not-redefine-a-view.md) |
+| Stop | [A retired site's records passed to a later site of its name](a-retired-sites-records-passed-to-its-namesake.md) |
 | Stop | [A role in another encoding stopped capture](a-role-in-another-encoding-stopped-capture.md) |
 | Stop | [A role stayed on a node that had lost its link to the bookies, or from an only apply node](a-role-stayed-on-a-node-that-lacked-one-link.md) |
 | Stop | [A rolled-back `DROP` stopped capture after a restart](a-rolled-back-drop-stopped-capture-after-a-restart.md) |
@@ -742,6 +746,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [After new queues, in-step mode held a shard at an earlier capture's time for ever](in-step-mode-held-a-shard-at-an-earlier-captures-time.md) |
 | Stop | [After new queues, the head never moved to a spare copy](head-never-moved-to-a-spare-copy-after-new-queues.md) |
 | Stop | [After several outages of ZooKeeper, a node never saw a bookie come back](bookies-were-never-seen-again.md) |
+| Stop | [After the first reload, a restart ignored an edit of the sites or nodes](a-restart-ignored-an-edited-file.md) |
 | Stop | [After the first site had been promoted, `run` did not start, and the other site was not fed](run-did-not-start-after-a-drill-on-the-first-site.md) |
 | Stop | [After unseen DDL and a `TRUNCATE`, a kill could leave a channel at a barrier for ever](decoders-differ-at-a-truncate-after-unseen-ddl.md) |
 | Stop | [An altered view blocked an upgrade](an-altered-view-blocked-an-upgrade.md) |
@@ -759,6 +764,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [Apply sessions grew with every schema change, until the replica could not keep up](apply-sessions-grow-with-every-schema-change.md) |
 | Stop | [Behind a pooler, an idle reader held up a schema change, and all tables](a-reader-was-not-evicted-behind-a-pooler.md) |
 | Stop | [Behind a slow link, a site never got through a backlog](reads-over-a-slow-link-timed-out-and-were-repeated-for-ever.md) |
+| Stop | [Beside a promoted first site, `resync --all` and a start without the data directory were refused](a-promoted-first-site-has-to-leave-the-configuration.md) |
 | Stop | [Bulk loads during a pause, or very wide rows, exhausted the heap at every start](large-items-exhaust-the-heap.md) |
 | Stop | [Capture did not start if an old ZooKeeper listed ledgers that a bookie had half removed](old-zookeeper-lists-ledgers-that-a-bookie-half-removed.md) |
 | Stop | [Capture kept its role if its link to the bookies lost only large packets](capture-keeps-its-role-on-a-link-that-loses-large-packets.md) |
@@ -837,6 +843,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [`run` exited if it started while a database had no room](run-exited-if-it-started-beside-a-full-server.md) |
 | Stop | [`run` exits if it starts on a full disk](run-exits-if-it-starts-on-a-full-disk.md) |
 | Stop | [`run` refused a new site whose name sorts first](run-refused-a-new-site-that-sorts-first.md) |
+| Stop | [`verify` ended with a stack trace if a table was dropped while it counted its pages](verify-failed-on-a-table-that-was-being-dropped.md) |
 | Stop | [`wait` took a source that the physical decoder reads for a restored one](wait-took-the-physical-decoder-for-a-restore.md) |
 | Harm to the source | [A `GRANT` failed beside a transaction that dropped the table's key](grant-fails-beside-a-dropped-key.md) |
 | Harm to the source | [A brief lock on a system catalog failed users' DDL](a-brief-lock-on-a-catalog-failed-users-ddl.md) |
@@ -985,6 +992,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A promotion enforced a foreign key whose triggers were disabled, and did not say so](promotion-enforced-a-disabled-foreign-key-silently.md) |
 | Status | [A promotion fenced another state than the one that it had named](a-promotion-fenced-another-state-than-it-had-named.md) |
 | Status | [A promotion listed a table that it had as left out](promotion-listed-a-table-that-it-had-as-left-out.md) |
+| Status | [A promotion soon after a switchover reported Tidemark's own objects as left out](a-promotion-reported-tidemarks-own-objects-as-left-out.md) |
 | Status | [A replaced capture left a false alarm](a-replaced-capture-left-a-false-alarm.md) |
 | Status | [A replaced head told a pinned reader that its cut-off did not exist](a-replaced-head-said-that-a-pin-did-not-exist.md) |
 | Status | [A replica that had moved was taken for a clone while it was being rebuilt](a-moved-replica-was-taken-for-a-clone-during-its-rebuild.md) |
@@ -1004,6 +1012,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [After a promotion, `wait_for_lsn` and `fan_out` failed with errors that could not be retried](waiting-fails-for-good-after-a-promotion.md) |
 | Status | [An upgrade enabled a disabled event trigger whose definition had changed](an-upgrade-enabled-a-disabled-event-trigger.md) |
 | Status | [Before a rebuild begins, an ordinary role gets 42501 in place of 40001](a-placeholder-denies-what-the-source-has-granted.md) |
+| Status | [Declared indexes were restored under another database's table ids](declared-indexes-outlived-a-switchover.md) |
+| Status | [Dropping spent views ended a reader with 40P01](dropping-spent-views-ended-a-reader-with-a-deadlock.md) |
 | Status | [During a sync, an ordinary role got 42501 in place of 40001](a-sync-denies-what-the-source-has-granted.md) |
 | Status | [For its first seconds, a new gate did not name a table that refused](new-gate-does-not-yet-name-a-table-that-refuses.md) |
 | Status | [No status told of a lost cut-off](no-status-told-of-a-lost-cutoff.md) |

@@ -29,12 +29,16 @@ class DroppedWhileMeasuredTest {
       Session session =
           tidemark.node.base.postgres.Database.replica(DatabaseUri.parse(database.uri()))
               .open(scope, "verify");
-      FutureTask<Long> pages = new FutureTask<>(() -> PageRanges.countOf(session, "public.old_day"));
+      FutureTask<Long> pages =
+          new FutureTask<>(() -> PageRanges.countOf(session, "public.old_day"));
       scope.spawn("counting", pages::run);
       eventually(() -> assertThat(database.rows(WAITING)).isNotEmpty());
       dropping.execute("COMMIT");
 
-      assertThatThrownBy(pages::get).cause().isInstanceOf(SQLException.class).hasMessageContaining("has been dropped");
+      assertThatThrownBy(pages::get)
+          .cause()
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("has been dropped");
     }
   }
 }

@@ -12,7 +12,10 @@ import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 
-/** What {@code tidemark nodes add} and a node's start refuse. The scenario {@code failover} has the changes. */
+/**
+ * What {@code tidemark nodes add} and a node's start refuse. The scenario {@code failover} has the
+ * changes.
+ */
 class NodesTest {
   @SideBySide
   @Test

@@ -1,9 +1,5 @@
 package tidemark.it.commands;
 
-import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.io.cluster.Znodes;
-import tidemark.node.command.topology.OwnSettings;
-import tidemark.lab.rig.ReplicaLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Commands.json;
@@ -28,7 +24,11 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.node.Json;
+import tidemark.node.command.topology.OwnSettings;
+import tidemark.node.io.cluster.Znodes;
+import tidemark.node.io.cluster.ZooKeeperSession;
 
 /** {@code tidemark reload} and {@code retire}. */
 class ReloadTest {
@@ -60,14 +60,15 @@ class ReloadTest {
       // A role is the same under another name, and so is the grant that the source has given it.
       String clerk = "clerk_of_" + old.replica().name();
       old.source().execute("CREATE ROLE " + clerk, "GRANT SELECT ON items TO " + clerk);
-      String mayRead = "SELECT has_table_privilege(oid, 'items', 'SELECT') FROM pg_roles WHERE rolname = '%s'";
+      String mayRead =
+          "SELECT has_table_privilege(oid, 'items', 'SELECT') FROM pg_roles WHERE rolname = '%s'";
       old.awaitRows(old.replica(), mayRead.formatted(clerk), "t");
       try (ReplicaLock unused =
           new ReplicaLock(old.replica(), "LOCK tidemark_data.followed IN SHARE MODE")) {
-      old.replica().execute("ALTER ROLE %1$s RENAME TO renamed_%1$s".formatted(clerk));
-      assertThat(OwnSettings.of(cluster.config().site("replica")).toString())
-          .contains(reader)
-          .doesNotContain(clerk);
+        old.replica().execute("ALTER ROLE %1$s RENAME TO renamed_%1$s".formatted(clerk));
+        assertThat(OwnSettings.of(cluster.config().site("replica")).toString())
+            .contains(reader)
+            .doesNotContain(clerk);
       }
 
       Database next = Servers.newDatabase();

@@ -1,6 +1,5 @@
 package tidemark.it.reading;
 
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 
@@ -9,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -68,8 +68,9 @@ class HeadLockOrderTest {
   }
 
   /**
-   * A reader keeps a parent's former view, and waits for another view that a schema change holds. It
-   * would get 40P01 if that change were waiting for the former view when it looks for a deadlock.
+   * A reader keeps a parent's former view, and waits for another view that a schema change holds.
+   * It would get 40P01 if that change were waiting for the former view when it looks for a
+   * deadlock.
    */
   private static void noSpentViewIsWaitedFor(Replication replication) throws Exception {
     Database head = replication.replica();

@@ -1,6 +1,5 @@
 package tidemark.node.role;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -129,7 +129,13 @@ public final class KnownTopology {
    *
    * @param isOwnFile false for a node within a command, whose file need not be the node's
    */
-  void follow(Scope scope, Config given, boolean isOwnFile, String self, ZooKeeperSession zooKeeper, LiveConfig live) {
+  void follow(
+      Scope scope,
+      Config given,
+      boolean isOwnFile,
+      String self,
+      ZooKeeperSession zooKeeper,
+      LiveConfig live) {
     Optional<FileEdits> edits =
         Optional.of(new FileEdits(dataDir, live::directed)).filter(unused -> isOwnFile);
     edits.ifPresent(it -> scope.spawn("comparing the file", () -> compare(it, given, self, live)));

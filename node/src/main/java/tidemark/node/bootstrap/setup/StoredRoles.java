@@ -1,7 +1,7 @@
 package tidemark.node.bootstrap.setup;
 
-import tidemark.core.log.QueuesId;
 import java.util.concurrent.atomic.AtomicReference;
+import tidemark.core.log.QueuesId;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;

@@ -1,6 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.io.replica.RetiredCheck;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.command.topology.OwnSettings;
 import tidemark.node.command.topology.TopologyChange;
+import tidemark.node.io.replica.RetiredCheck;
 import tidemark.node.status.LsnWaiter;
 
 @Command(

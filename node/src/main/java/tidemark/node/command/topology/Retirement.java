@@ -62,9 +62,7 @@ public record Retirement(TopologyChange change, Site site, Duration timeout) {
       return Optional.empty();
     }
     List<Site> heirs = heirs();
-    for (int looks = 0;
-        heirs.isEmpty() && config.sites().size() > 1 && looks < LOOKS;
-        looks++) {
+    for (int looks = 0; heirs.isEmpty() && config.sites().size() > 1 && looks < LOOKS; looks++) {
       Thread.sleep(LOOK_MILLIS);
       heirs = heirs();
     }

@@ -1,11 +1,11 @@
 package tidemark.node.io.cluster;
 
-import tidemark.node.base.config.Site;
-import tidemark.node.base.config.Copy;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.config.Topology;
 
 /**

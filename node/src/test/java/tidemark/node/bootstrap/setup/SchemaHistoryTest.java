@@ -3,13 +3,10 @@ package tidemark.node.bootstrap.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,16 +15,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.VersionedFormat;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
-import tidemark.node.base.config.Config;
-import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.task.Scope;
-import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.io.source.Source;
 
 /** Capture's catalogs in a real ZooKeeper. */
 @Timeout(120)

@@ -39,6 +39,20 @@ final class SetupFixture {
   }
 
   static Setup setup(Catalog catalog, long queues, Setup.Predecessor predecessor) {
-    return new Setup(VersionedFormat.STATE.written(), "id", new Source.Slot("", ""), catalog, 1, 1, List.of(), queues, Lsn.ZERO, Lsn.ZERO, Lsn.ZERO, 0, predecessor != null, predecessor);
+    return new Setup(
+        VersionedFormat.STATE.written(),
+        "id",
+        new Source.Slot("", ""),
+        catalog,
+        1,
+        1,
+        List.of(),
+        queues,
+        Lsn.ZERO,
+        Lsn.ZERO,
+        Lsn.ZERO,
+        0,
+        predecessor != null,
+        predecessor);
   }
 }

@@ -28,7 +28,9 @@ class StoredRolesTest {
       for (long replans = 1; replans <= 2; replans++) {
         Setup.Predecessor ended = new Setup.Predecessor(queues, 0, null);
         queues = QueuesId.successor(queues, replans << 40);
-        assertThat(new StoredRoles(zooKeeper, SetupFixture.setup(Catalog.EMPTY, queues, ended)).latest())
+        assertThat(
+                new StoredRoles(zooKeeper, SetupFixture.setup(Catalog.EMPTY, queues, ended))
+                    .latest())
             .as("after %d replans", replans)
             .isEqualTo(new RoleSet(queues, 5, "[]"));
       }

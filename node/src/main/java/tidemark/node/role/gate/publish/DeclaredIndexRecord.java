@@ -28,8 +28,7 @@ record DeclaredIndexRecord(LeaderTerm term, Site site) implements DeclaredIndexe
   }
 
   private ZooKeeperSession.Versioned<Stored> stored() throws Exception {
-    return term.zooKeeper()
-        .readOrCreate(path(), new Stored(source(), List.of()), Stored.class);
+    return term.zooKeeper().readOrCreate(path(), new Stored(source(), List.of()), Stored.class);
   }
 
   private String source() {
