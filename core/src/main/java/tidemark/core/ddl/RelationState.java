@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.schema.Declarations;
 import tidemark.core.schema.Partitioning;
 import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.SourceSchemaState.Storage;
@@ -23,6 +24,7 @@ import tidemark.core.schema.Table;
  *     UNIQUE} or {@code UNIQUE DEFERRABLE} before those that are
  * @param limits its own; null in an outline, and in a report of format 5
  * @param partitioning null likewise, and if it has none
+ * @param declarations null in an outline, and in a report from before format 8
  */
 public record RelationState(
     int id,
@@ -37,7 +39,8 @@ public record RelationState(
     List<String> indexes,
     long writes,
     List<ReadLimit> limits,
-    Partitioning partitioning) {
+    Partitioning partitioning,
+    Declarations declarations) {
   /** The most columns that leave room for the replica's own. */
   static final int MAX_COLUMNS = 1594;
 
@@ -179,12 +182,13 @@ public record RelationState(
         null,
         0,
         null,
+        null,
         null);
   }
 
   static RelationState invisible(int id) {
     return new RelationState(
-        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null, null);
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0, null, null, null);
   }
 
   boolean has(Flag flag) {

@@ -65,22 +65,24 @@ public record SourceSchemaState(
    * @param parents the relations directly above it
    * @param changedBy a description counts only if its snapshot saw all of these transactions
    * @param partitioning null if it has none, or that is not known
+   * @param declarations null if they are not known, as in a catalog from before format 8
    */
   public record TrackedRelation(
       int schemaId,
       List<Integer> parents,
       Storage storage,
       List<Long> changedBy,
-      Partitioning partitioning) {
-    /** One whose partitioning is not known. */
+      Partitioning partitioning,
+      Declarations declarations) {
+    /** One whose partitioning and declarations are not known. */
     public TrackedRelation(
         int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy) {
-      this(schemaId, parents, storage, changedBy, null);
+      this(schemaId, parents, storage, changedBy, null, null);
     }
 
     public TrackedRelation alsoChangedBy(long transaction) {
       List<Long> all = Stream.concat(changedBy.stream(), Stream.of(transaction)).toList();
-      return new TrackedRelation(schemaId, parents, storage, all, partitioning);
+      return new TrackedRelation(schemaId, parents, storage, all, partitioning, declarations);
     }
   }
 

@@ -138,6 +138,7 @@ final class SourceSchema implements SourceMessage.Codec {
         List.of(),
         0,
         List.of(),
+        null,
         null);
   }
 }

@@ -62,6 +62,9 @@ SELECT id,
       'key_column', (
         SELECT partattrs[0] FROM pg_partitioned_table
         WHERE partrelid = id AND partclass[0] < 16384 AND partcollation[0] < 16384 LIMIT 1)) END,
+    'declarations', json_build_object(
+      'not_null', columns.not_null, 'strategy', partition_key.strategy, 'partition_key', partition_key.numbers,
+      'fillfactor', substring(c.reloptions::text FROM '[{,]fillfactor=(\d+)[,}]')::int),
     'limits', c.limits, 'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
   {thorough}
     OR (
@@ -78,12 +81,26 @@ SELECT id,
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
     SELECT {is_own_row} AS own, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
-      relam, relpartbound, {thorough} AND {is_selected} AS is_selected,
+      relam, relpartbound, reloptions, {thorough} AND {is_selected} AS is_selected,
       {kind} AS kind, {published_as} AS published_as,
       {read_limits} AS limits, {key_version} AS key_version, {parents_version} AS parents_version,
       {thorough} AND {in_trigger} AND {is_superseded} AS superseded
     FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
-    ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
+    ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true
+-- Only a key of plain columns, whose types sort and hash alike whatever the server's locale, encoding and OIDs.
+LEFT JOIN LATERAL (
+    SELECT CASE partstrat WHEN 'r' THEN 'RANGE' WHEN 'l' THEN 'LIST' ELSE 'HASH' END, (partattrs::int2[])[0:]
+    FROM pg_partitioned_table
+    WHERE c.relkind = 'p' AND partrelid = id AND partnatts = (
+      SELECT count(
+        (SELECT true FROM pg_attribute
+         WHERE attrelid = id AND attnum = partattrs[i] AND attcollation = partcollation[i]
+           AND atttypid = ANY ('{16,17,20,21,23,25,700,701,869,1042,1043,1082,1083,1114,1184,1700,2950}')
+           AND (attcollation = 0 OR partstrat = 'l' AND attcollation IN (100, 950, 951))
+           AND (SELECT opcdefault FROM pg_opclass WHERE oid = partclass[i] AND oid < 16384 LIMIT 1)
+         LIMIT 1))
+      FROM generate_series(0, partnatts - 1) i)
+    LIMIT 1) partition_key(strategy, numbers) ON true,
   LATERAL (
     SELECT c.kind <> 'NOT_REPLICATED',
       CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END
@@ -114,6 +131,9 @@ LEFT JOIN LATERAL (
                 WHERE adrelid = id AND adnum = attnum AND used[2]::int8 >= 16384 LIMIT 1) END,
           CASE WHEN atthasmissing AND {in_trigger} THEN array_to_string(attmissingval, '') END)) AS list,
       {columns_version} AS version,
+      array_agg(attnum) FILTER (
+        WHERE attnotnull AND attnum <> ALL (ARRAY(
+          SELECT conkey[1] FROM pg_constraint WHERE conrelid = id AND contype = 'n' AND NOT convalidated))) AS not_null,
       bool_or(own) AS own, bool_or(NOT carried) AS any_computed,
       -- Numbers, text, times, bytea, uuid, json, inet and the commonest arrays, in the default collation.
       bool_and(
@@ -131,7 +151,7 @@ LEFT JOIN LATERAL (
     FROM (
       SELECT DISTINCT ON (attnum) xmin, {is_own_row} AS own, {is_in_wal} AS carried, attnum,
         attrelid, attname, atttypid, atttypmod,
-        attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval,
+        attcollation, attgenerated, attisdropped, attnotnull, atthasdef, atthasmissing, attmissingval,
         -- Printing a value of a row type locks the table that it belongs to. If that is taken, this table is closed
         -- instead.
         CASE WHEN {in_trigger} AND atttypid >= 16384 AND atthasmissing THEN set_config('lock_timeout', '1ms', true) END
