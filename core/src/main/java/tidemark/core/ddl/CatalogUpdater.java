@@ -346,7 +346,12 @@ final class CatalogUpdater {
     draft.tracked.put(
         state.id(),
         new TrackedRelation(
-            state.schemaId(), state.parents(), state.storage(), changedBy, state.partitioning(), state.declarations()));
+            state.schemaId(),
+            state.parents(),
+            state.storage(),
+            changedBy,
+            state.partitioning(),
+            state.declarations()));
     if (state.kind() == Kind.PARTITIONED) {
       draft.partitioned.add(state.id());
       draft.expressions.put(state.id(), state.virtualExpressions());

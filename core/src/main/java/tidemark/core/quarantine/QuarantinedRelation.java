@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
@@ -89,6 +90,27 @@ public record QuarantinedRelation(
       whole = catalogs.at(before.lsn()).lastWhole(before).floor(before);
     }
     return whole;
+  }
+
+  /**
+   * The relations that leave quarantine with a schema change. A table needs new rows for that. A
+   * parent has none, so any request for a resync will do for it.
+   */
+  public static Set<Integer> releasedBy(
+      SchemaChange change, SchemaChange.Outcome outcome, Collection<QuarantinedRelation> inForce) {
+    if (inForce.isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> tables = outcome.catalog().tablesById().keySet();
+    Set<Integer> relations = Set.copyOf(ReducedCatalog.relations(outcome.catalog()));
+    return inForce.stream()
+        .map(QuarantinedRelation::id)
+        .filter(
+            id ->
+                tables.contains(id)
+                    ? outcome.emptied().contains(id)
+                    : !relations.contains(id) || change instanceof SchemaChange.Close)
+        .collect(Collectors.toSet());
   }
 
   /** The catalog of that LSN as the server's readers find it: with these relations closed too. */

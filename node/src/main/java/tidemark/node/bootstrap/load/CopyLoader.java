@@ -35,8 +35,10 @@ import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.follow.EarlyGrants;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
-import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.site.TableStorage;
 import tidemark.node.io.replica.view.PlaceholderViews;
 
 /** Creates and fills a copy's tables, for one attempt. Several threads may use it at once. */
@@ -101,6 +103,7 @@ public final class CopyLoader {
 
   private final Scope scope;
   private final Copy copy;
+  private final SiteLayout layout;
   private final int attempt;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
@@ -120,7 +123,12 @@ public final class CopyLoader {
     this.scope = scope;
     this.copy = copy;
     this.attempt = attempt;
+    layout = Layouts.of(copy);
     mayHaveTypes = attempt > 1;
+  }
+
+  SiteLayout layout() {
+    return layout;
   }
 
   /** How many connections may create tables at once. */
@@ -201,13 +209,13 @@ public final class CopyLoader {
   void quarantineRejected(Lsn since) throws SQLException {
     for (Table table : created.held().tables()) {
       if (rejections.containsKey(table.id())) {
-        TableLayout layout = new TableLayout(table);
+        TableStorage storage = layout.storageOf(table);
         pieces().forgetRows(table);
         Scope evicting = evictReaders();
         try (evicting) {
-          execute("TRUNCATE " + layout.versions());
+          execute(storage.truncate());
         }
-        pieces().runOnce(table, 0, layout.indexes().key());
+        pieces().runOnce(table, 0, storage.createKey());
         fenced(
             session -> {
               new QuarantineTable(session)
@@ -236,6 +244,12 @@ public final class CopyLoader {
 
   /** On a single server: creates a refusing view for each table whose name is still free. */
   public void createPlaceholders(Catalog catalog) throws SQLException {
+    if (!layout.hasPlaceholders()) {
+      if (texts("SELECT number FROM tidemark_data.catalog LIMIT 1").isEmpty()) {
+        create(catalog, Lsn.ZERO, List.of());
+      }
+      return;
+    }
     if (catalog.types().stream().anyMatch(UserType::isOfExtension)
         && !withoutName(catalog).isEmpty()) {
       createExtensions(catalog);
@@ -270,10 +284,10 @@ public final class CopyLoader {
     return new FinishedPieces(this);
   }
 
-  /** Begins a load in which each row ends with one extra value, its {@code _tm_from}. */
+  /** Begins a load in which each row ends with its tag, if the layout keeps that. */
   public Load beginTagged(Table table) throws SQLException {
-    TableLayout layout = new TableLayout(table);
-    return begin(layout.current(), layout.copyInWithLsn());
+    TableStorage storage = layout.storageOf(table);
+    return begin(storage.rows(), storage.copyIn());
   }
 
   public void forgetCatalog() throws SQLException {
@@ -293,7 +307,7 @@ public final class CopyLoader {
     Map<Table, Double> bytes = new HashMap<>();
     double all = 1;
     String[] storage =
-        catalog.tables().stream().map(t -> new TableLayout(t).current()).toArray(String[]::new);
+        catalog.tables().stream().map(t -> layout.storageOf(t).rows()).toArray(String[]::new);
     Iterator<String> sizes =
         fenced(
                 session ->
@@ -318,18 +332,17 @@ public final class CopyLoader {
 
   private void indexKey(Table table, String settings) throws SQLException {
     try {
-      pieces().runOnce(table, 0, settings + new TableLayout(table).indexes().key());
+      pieces().runOnce(table, 0, settings + layout.storageOf(table).createKey());
     } catch (SQLException e) {
       reject(table, e);
     }
   }
 
   private void index(Table table, int nth, String settings) throws SQLException {
-    TableLayout layout = new TableLayout(table);
     String definition = table.indexes().get(nth);
-    String both = layout.indexes().onBoth(definition);
+    String script = layout.storageOf(table).createIndex(definition);
     try {
-      pieces().runOnce(table, 1 + nth, settings + both);
+      pieces().runOnce(table, 1 + nth, settings + script);
     } catch (SQLException e) {
       SecondaryIndexes.leaveOut(table, definition, e);
     }
@@ -337,14 +350,11 @@ public final class CopyLoader {
 
   /**
    * The {@code ANALYZE} tasks. They come after the indexes, whose expressions have statistics of
-   * their own. Before PostgreSQL 18 a parent's children have to be named too, or the planner
-   * assumes ten pages for an empty undo table.
+   * their own.
    */
   List<Task> analyzeTasks() {
     return created.held().tables().stream()
-        .map(TableLayout::new)
-        .map(layout -> String.join(", ", layout.current(), layout.undo(), layout.versions()))
-        .<Task>map(tables -> () -> execute("ANALYZE " + tables))
+        .<Task>map(table -> () -> execute(layout.storageOf(table).analyze()))
         .toList();
   }
 
@@ -430,6 +440,7 @@ public final class CopyLoader {
       session = Database.replica(copy.uri()).open(scope, "load");
       session.execute(
           "SET maintenance_work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
+      layout.admit(session);
     }
     session.execute(begin);
     if (!session.queryBoolean("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {

@@ -16,6 +16,7 @@ import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.versions.VersionScripts;
 import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
@@ -67,7 +68,7 @@ public record FormerStateRestorer(Session session, boolean behindHead) {
     Catalog shown = behindHead ? Catalog.EMPTY : latest.catalog();
     ReaderViews views = new ReaderViews(new CatalogDiff(Catalog.EMPTY, shown, Set.of()));
     executeEach(views.clear(session));
-    executeEach(session.texts(StorageBuilder.leftovers(Set.of())));
+    executeEach(session.texts(VersionScripts.leftovers(Set.of())));
     restoreTypes();
     executeEach(session.texts(STORAGE_BACK));
     for (Table table : latest.catalog().tables()) {

@@ -213,7 +213,8 @@ public final class InitialSync {
       if (first.isPresent()) {
         loader.expect(first.get(), snapshot.lsn());
       }
-      Map<Integer, Map<Integer, FinishedPieces.Done>> done = loader.pieces().all();
+      Map<Integer, Map<Integer, FinishedPieces.Done>> done =
+          loader.layout().tagsLoadedRows() ? loader.pieces().all() : Map.of();
       List<Table> kept = new ArrayList<>();
       for (TableSync copy : tables) {
         if (copy.addTarget(

@@ -26,6 +26,7 @@ final class RowDistributor implements Source.Rows {
   private final Shard[] shards;
   private final OutputStream[] outputs;
   private final BitSet places;
+  private final boolean tagsRows;
 
   /** Whether every shard here holds the whole table, so that no key need be looked at. */
   private final boolean undivided;
@@ -40,7 +41,9 @@ final class RowDistributor implements Source.Rows {
       Router.Route route,
       FinishedPieces.PieceId piece,
       Map<Shard, CopyLoader.Load> loads,
-      BitSet places) {
+      BitSet places,
+      boolean tagsRows) {
+    this.tagsRows = tagsRows;
     this.route = route;
     this.piece = piece;
     this.places = places;
@@ -73,6 +76,9 @@ final class RowDistributor implements Source.Rows {
   private int writeEnding(long tag) {
     int at = ending.length;
     ending[--at] = '\n';
+    if (!tagsRows) {
+      return at;
+    }
     for (long rest = -tag; rest > 0; rest /= 10) {
       ending[--at] = (byte) ('0' + rest % 10);
     }

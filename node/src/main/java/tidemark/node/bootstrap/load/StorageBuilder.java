@@ -3,9 +3,7 @@ package tidemark.node.bootstrap.load;
 import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,19 +16,12 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.FormerState;
-import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.head.ForeignServer;
 import tidemark.node.io.replica.head.SchemaMarker;
-import tidemark.node.io.replica.layout.CatalogDiff;
-import tidemark.node.io.replica.layout.TableLayout;
-import tidemark.node.io.replica.view.FreedNames;
-import tidemark.node.io.replica.view.ReaderViews;
-import tidemark.node.io.replica.view.ShardView;
-import tidemark.node.io.replica.view.StoragePolicy;
+import tidemark.node.io.replica.site.StorageScripts;
 
 /**
  * Creates the types, tables and views of a copy that is about to be filled, each in its own
@@ -45,6 +36,7 @@ final class StorageBuilder {
   private final boolean behindHead;
   private final String place;
   private final Lsn since;
+  private final StorageScripts scripts;
   private final int connections;
   private ReducedCatalog catalog = ReducedCatalog.of(Catalog.EMPTY);
 
@@ -54,6 +46,7 @@ final class StorageBuilder {
     behindHead = copy.behindHead();
     place = copy.place();
     this.since = since;
+    scripts = loader.layout().storageScripts(since);
   }
 
   /**
@@ -81,22 +74,19 @@ final class StorageBuilder {
     } else {
       noteMissingTypes();
     }
-    while (!createEach(tableScripts(keptIds))
-        || !createEach(loader.fenced(session -> views().replace(session, readableFrom)))) {
+    while (!createEach(loader.fenced(session -> scripts.tables(session, catalog.held(), keptIds)))
+        || !createEach(
+            loader.fenced(session -> scripts.links(session, catalog.held(), readableFrom)))) {
       removeAllBut(keptIds);
-    }
-    if (behindHead) {
-      loader.execute(ShardView.createStandIns(ReducedCatalog.of(Catalog.EMPTY), catalog));
-    } else if (!catalog.absent().isEmpty()) {
-      loader.fenced(
-          session -> {
-            new FreedNames(session).holdAbsent(catalog, since, LockBudget.placeholders(session));
-            return catalog;
-          });
     }
     loader.fenced(
         session -> {
-          views().reattachAfterReplacing(session);
+          scripts.coverAbsent(session, catalog);
+          return catalog;
+        });
+    loader.fenced(
+        session -> {
+          scripts.reattach(session, catalog.held());
           return RetiredObjects.sweep(
               session,
               Lsn.MAX,
@@ -114,22 +104,11 @@ final class StorageBuilder {
   private void removeAllBut(Set<Integer> kept) throws SQLException {
     kept.removeAll(catalog.reductions().keySet());
     loader.pieces().forgetAllBut(kept);
-    List<String> clearing = new ArrayList<>(loader.fenced(views()::clear));
+    List<String> clearing =
+        new ArrayList<>(loader.fenced(session -> scripts.clearing(session, catalog.held())));
     clearing.removeAll(tryInParallel(Maps.toMap(clearing, script -> script)));
     loader.executeEach(clearing);
-    loader.executeEach(loader.texts(leftovers(kept)));
-  }
-
-  /** The query for the statements that remove all storage but that of these tables. */
-  static String leftovers(Set<Integer> kept) {
-    return Sql.template(
-        CopyLoader.class, "leftovers.sql", Map.of("kept", Arrays.toString(kept.toArray())));
-  }
-
-  /** A shard has no view under the table's name, since it would return only some of the rows. */
-  private ReaderViews views() {
-    Catalog shown = behindHead ? Catalog.EMPTY : catalog.held();
-    return new ReaderViews(new CatalogDiff(Catalog.EMPTY, shown, Set.of()));
+    loader.executeEach(loader.fenced(session -> scripts.removals(session, kept)));
   }
 
   private void createTypes(boolean mayHaveTypes) throws SQLException {
@@ -153,21 +132,6 @@ final class StorageBuilder {
     }
   }
 
-  private Map<Integer, String> tableScripts(Set<Integer> kept) {
-    Catalog held = catalog.held();
-    Map<Integer, String> scripts = new LinkedHashMap<>();
-    for (Table table : held.tables()) {
-      StoragePolicy policy = new StoragePolicy(table, held);
-      scripts.put(
-          table.id(),
-          (kept.contains(table.id())
-                  ? policy.replace()
-                  : new TableLayout(table).create() + policy.create())
-              + (behindHead ? new ShardView(table).create(held, since) : ""));
-    }
-    return scripts;
-  }
-
   /** Returns false if the catalog had to be reduced. */
   private boolean createEach(Map<Integer, String> scriptsByRelation) throws SQLException {
     Set<Integer> made = tryInParallel(scriptsByRelation);
@@ -184,9 +148,9 @@ final class StorageBuilder {
   }
 
   /** Returns the keys of the scripts that have committed. */
-  private <K> Set<K> tryInParallel(Map<K, String> scripts) throws SQLException {
-    int worthwhile = Math.min(connections, scripts.size() / SCRIPTS_FOR_EACH_CONNECTION);
-    return worthwhile > 1 ? loader.tryInParallel(scripts, worthwhile) : Set.of();
+  private <K> Set<K> tryInParallel(Map<K, String> some) throws SQLException {
+    int worthwhile = Math.min(connections, some.size() / SCRIPTS_FOR_EACH_CONNECTION);
+    return worthwhile > 1 ? loader.tryInParallel(some, worthwhile) : Set.of();
   }
 
   private Optional<String> attempt(String script) throws SQLException {
@@ -204,11 +168,7 @@ final class StorageBuilder {
   /** A reader may pass a privilege on meanwhile, so this looks again until none is left. */
   private void revokeWhereNamesMoved() throws SQLException {
     for (List<String> last = List.of(); ; ) {
-      List<String> left =
-          loader.fenced(
-              session ->
-                  views()
-                      .revokeWhereNamesMoved(session, new CatalogVersions(session).shownOrEmpty()));
+      List<String> left = loader.fenced(session -> scripts.revocations(session, catalog.held()));
       if (left.isEmpty()) {
         return;
       } else if (left.equals(last)) {

@@ -260,7 +260,9 @@ final class TableSync {
           scope,
           group.getValue(),
           target -> () -> loads.put(target.shard(), target.loader().beginTagged(table())));
-      RowDistributor distributor = new RowDistributor(route, name, loads, places);
+      RowDistributor distributor =
+          new RowDistributor(
+              route, name, loads, places, targets.get(0).loader().layout().tagsLoadedRows());
       try {
         snapshot.read(table(), piece, group.getKey(), distributor);
       } catch (SQLException e) {

@@ -37,6 +37,7 @@ import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.StoredLayout;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.follow.NotCarried;
+import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.sequence.SequenceAdvice;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
@@ -258,6 +259,8 @@ public record CheckFindings(
       new ReplicaSuitability(session)
           .advice(sourceCatalog, LockBudget.locksOfBatches(session))
           .forEach(advice -> warnings.add(Preflight.about(copy, advice)));
+      Layouts.of(copy).advice(session).forEach(it -> warnings.add(Preflight.about(copy, it)));
+      Layouts.problems(copy, session).forEach(it -> errors.add(Preflight.about(copy, it)));
       Installation installation = new Installation(session).ofAnyFormat();
       setUp |= Setup.on(installation).isPresent();
       installation.stored().ifPresent(stored -> owners.put(copy.uri(), stored.id()));

@@ -24,6 +24,7 @@ import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.RetiredCheck;
 import tidemark.node.io.replica.SiteLocaleCheck;
+import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.source.Source;
 
 /**
@@ -217,6 +218,7 @@ public final class Preflight {
       Optional<Installation.Stored> stored = installation.stored();
       Optional<Setup> setup = stored.flatMap(Setup::in);
       setup.ifPresent(found -> problems.addAll(found.conflictsWith(config)));
+      Layouts.problems(first, session).forEach(found -> problems.add(about(first, found)));
       if (FullResyncRequest.on(session).isPresent()) {
         return; // FullResync checks the source, and waits where this would end the process.
       } else if (setup.isPresent()) {

@@ -14,10 +14,10 @@ import tidemark.node.io.replica.ddl.ReversibleScript;
 import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.layout.CatalogDiff;
-import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.site.TableStorage;
 import tidemark.node.io.replica.view.ReaderViews;
-import tidemark.node.io.replica.view.ShardView;
-import tidemark.node.io.replica.view.StoragePolicy;
 
 /**
  * The statements by which a first start shapes an empty database, as one script for an operator to
@@ -27,24 +27,15 @@ final class SetupScript {
   private SetupScript() {}
 
   static String ofCopy(String replicator, Copy copy, Catalog catalog) {
-    boolean behindHead = copy.behindHead();
-    List<String> script = new ArrayList<>(List.of(Installation.script()));
+    SiteLayout layout = Layouts.of(copy);
+    List<String> script = new ArrayList<>(List.of(Installation.script(copy)));
     catalog.types().stream().map(UserType::statement).forEach(script::add);
-    for (Table table : catalog.tables()) {
-      TableLayout layout = new TableLayout(table);
-      script.add(
-          layout.create()
-              + new StoragePolicy(table, catalog).create()
-              + (behindHead ? new ShardView(table).create(catalog, Lsn.ZERO) : ""));
-    }
-    if (!behindHead) {
-      script.addAll(new ReaderViews(from(catalog)).create(Lsn.ZERO, ""));
-    }
+    script.addAll(layout.preview(catalog));
     script.add(SchemaMarker.createReady(replicator, copy.place()));
     for (Table table : catalog.tables()) {
-      TableLayout layout = new TableLayout(table);
-      script.add(layout.indexes().key());
-      table.indexes().forEach(definition -> script.add(layout.indexes().onBoth(definition)));
+      TableStorage storage = layout.storageOf(table);
+      script.add(storage.createKey());
+      table.indexes().forEach(definition -> script.add(storage.createIndex(definition)));
     }
     return join(script);
   }

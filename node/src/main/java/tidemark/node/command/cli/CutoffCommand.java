@@ -28,6 +28,8 @@ import tidemark.node.command.export.ChangedTables;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.cutoff.CutoffListing;
 import tidemark.node.io.replica.cutoff.KeptCutoffs;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.Operation;
 import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.StatusText;
@@ -71,7 +73,7 @@ final class CutoffCommand {
     private Config config() {
       Config config = replicator.databases();
       SameReplicatorCheck.ofAll(config);
-      return config;
+      return withSitesThatKeepCutoffs(config);
     }
 
     /** Returns the sites that have not got as far as the commit. */
@@ -138,6 +140,14 @@ final class CutoffCommand {
     return change.report("Created cut-off " + change.name + at, new Result(made, pending));
   }
 
+  /** Fails if there is none. */
+  private static Config withSitesThatKeepCutoffs(Config config) {
+    List<Site> keeping =
+        config.sites().stream().filter(site -> Layouts.supports(site, Operation.CUTOFF)).toList();
+    Layouts.requireSupport(keeping.isEmpty() ? config.sites() : keeping, Operation.CUTOFF);
+    return config.withSites(keeping);
+  }
+
   /** Returns the cut-off as each site that has reached it lists it. */
   private static List<CutoffListing.Entry> make(Change change, Config config, Duration keep)
       throws Exception {
@@ -189,7 +199,7 @@ final class CutoffCommand {
   @Command(name = "list", description = "Show each site's cut-offs and pins, and their disk.")
   int list(@Mixin ReplicatorOptions replicator) {
     record Listed(List<CutoffListing.Entry> cutoffs, long capBytes, List<ChangedTables> changed) {}
-    Config config = replicator.databases();
+    Config config = withSitesThatKeepCutoffs(replicator.databases());
     CutoffListing listing = CutoffListing.of(config.sites());
     List<ChangedTables> changed =
         config.sites().stream()

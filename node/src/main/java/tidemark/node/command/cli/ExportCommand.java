@@ -25,6 +25,8 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 import tidemark.node.command.export.Export;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.Operation;
 import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.StatusText;
 
@@ -83,6 +85,7 @@ final class ExportCommand implements Callable<Integer> {
     }
     Config config = replicator.databases();
     Site chosen = site.map(config::site).orElse(config.sites().get(0));
+    Layouts.requireSupport(List.of(chosen), Operation.EXPORT);
     SameReplicatorCheck.ofReplica(config.withSites(List.of(chosen)));
     try (Scope scope = new Scope()) {
       Export export =

@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.node.Json;
+import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Quantity;
 import tidemark.node.base.task.Scope;
@@ -17,6 +18,8 @@ import tidemark.node.command.switchover.Switchover;
 import tidemark.node.command.switchover.SwitchoverReport;
 import tidemark.node.command.switchover.SwitchoverRequest;
 import tidemark.node.command.verify.VerifyReport;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.Operation;
 
 @Command(
     name = "switchover",
@@ -69,9 +72,10 @@ final class SwitchoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    Config config = accept.addTo(replicator.config());
+    Layouts.requireSupport(config.sites(), Operation.SWITCHOVER);
     SwitchoverRequest request =
-        new SwitchoverRequest(
-            accept.addTo(replicator.config()), site, onOpen, mostWalSkipped(), !noVerify);
+        new SwitchoverRequest(config, site, onOpen, mostWalSkipped(), !noVerify);
     try (Scope scope = new Scope()) {
       Switchover switchover =
           new Switchover(scope, request, line -> System.err.println(asOurs(line)));

@@ -32,6 +32,8 @@ import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.RetiredCheck;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.RestoredCopy;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.Operation;
 
 /** One database of the site, copy or head, as it describes itself. */
 final class SiteServer {
@@ -97,6 +99,7 @@ final class SiteServer {
   static Optional<SiteServer> open(Scope scope, DatabaseUri uri, ProgressListener listener)
       throws SQLException, InterruptedException {
     Session session = connect(scope, uri);
+    Layouts.requireSupport(session, uri, Operation.PROMOTE);
     Optional<Problem> retirement = RetiredCheck.problem(session, uri);
     if (retirement.isPresent()) {
       throw new ConfigException(retirement.stream().toList());

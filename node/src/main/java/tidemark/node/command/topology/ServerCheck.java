@@ -7,8 +7,10 @@ import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
 import tidemark.node.base.config.TopologyEdit;
 import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
@@ -31,6 +33,13 @@ record ServerCheck(TopologyEdit edit, Setup setup) {
         problems.add(new Problem(server + " is left from another site", "", GIVE_EMPTY));
       } else {
         moved.add(server);
+      }
+    }
+    for (Site site : edit.before().sites()) {
+      if (edit.after().hasSite(site.name())
+          && edit.after().site(site.name()).layout() != site.layout()) {
+        problems.add(
+            Layouts.mismatch(edit.after().site(site.name()).copies().get(0), site.layout()));
       }
     }
     List<Copy> leaving =

@@ -25,6 +25,8 @@ import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.collect.PastSnapshot;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.Operation;
 import tidemark.node.io.source.ExportedSnapshot;
 import tidemark.node.io.source.Source;
 
@@ -58,6 +60,8 @@ final class AlignedSnapshots {
       throws Exception {
     this.scope = scope;
     wanted = request.copiesIn(config);
+    Layouts.requireSupport(
+        wanted.stream().map(copy -> config.site(copy.site())).toList(), Operation.VERIFY);
     Map<Copy, Waiting> waiting = new ConcurrentHashMap<>();
     forEachCopy(copy -> waiting.put(copy, announce(copy, request.timeout())));
     if (waiting.isEmpty()) {

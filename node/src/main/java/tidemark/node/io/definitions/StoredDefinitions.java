@@ -8,6 +8,7 @@ import tidemark.core.ddl.TransactionSnapshot;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.StreamedText;
 
 /**
@@ -117,12 +118,17 @@ public final class StoredDefinitions implements DefinitionStore {
 
   /** Keeps a report, in the transaction that passes its barrier. */
   public void add(Lsn commit, long position, SchemaChange.Redefined report) throws SQLException {
-    copy.call(
-        "INSERT INTO tidemark_data.redefinition VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
-        commit.bits(),
-        position,
-        report.snapshot().transaction(),
-        Json.write(report));
+    copy.execute(adding(commit, position, report));
+  }
+
+  /** The statement that does so. */
+  public static String adding(Lsn commit, long position, SchemaChange.Redefined report) {
+    return "INSERT INTO tidemark_data.redefinition VALUES (%d, %d, %d, %s) ON CONFLICT DO NOTHING;\n"
+        .formatted(
+            commit.bits(),
+            position,
+            report.snapshot().transaction(),
+            Sql.literal(Json.write(report)));
   }
 
   /**

@@ -1,5 +1,7 @@
 package tidemark.node.io.promotion;
 
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.Operation;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,8 +42,11 @@ public final class PromotionReadiness {
   /** For {@code check} and the status, which report a server that does not answer themselves. */
   public static List<Problem> warnings(Config config) {
     List<Problem> found = new ArrayList<>();
+    List<Site> sites =
+        config.sites().stream().filter(site -> Layouts.supports(site, Operation.PROMOTE)).toList();
     if (config.accepted().has(Accepted.Kind.NO_PROMOTION)
-        || !(config.source() instanceof DatabaseUri uri)) {
+        || !(config.source() instanceof DatabaseUri uri)
+        || sites.isEmpty()) {
       return found;
     }
     List<String> grantees = List.of();
@@ -54,7 +59,7 @@ public final class PromotionReadiness {
     } catch (SQLException | ProblemException e) {
       // The copies can still be promoted.
     }
-    for (Site site : config.sites()) {
+    for (Site site : sites) {
       try (Scope scope = new Scope()) {
         Session copy =
             Database.replica(site.copies().get(0).uri())

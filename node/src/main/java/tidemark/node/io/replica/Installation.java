@@ -19,6 +19,7 @@ import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.layout.RowArray;
 import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.replica.tag.TaggedRows;
 import tidemark.node.io.replica.view.DemotedRole;
 import tidemark.node.io.replica.view.FreedNames;
@@ -201,10 +202,11 @@ public final class Installation {
   private Stored begin(
       String id, Copy copy, Optional<Stored> found, int least, boolean withAllShards)
       throws SQLException {
+    Layouts.require(copy, session);
     if (found.isEmpty()) {
       session.execute(
           "BEGIN; %s INSERT INTO tidemark_data.setup VALUES (%s, 0); COMMIT"
-              .formatted(script(), Sql.literal(id)));
+              .formatted(script(copy), Sql.literal(id)));
     } else if (!found.get().id().equals(id)) {
       throw new ProblemException(
           copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
@@ -444,6 +446,12 @@ public final class Installation {
     return new SQLException("another node has taken over preparing the replica", "40001");
   }
 
+  /** All that a new copy gets before its tables. */
+  public static String script(Copy copy) {
+    return script() + Layouts.of(copy).installScript();
+  }
+
+  /** The part of that which is the same for every layout. */
   public static String script() {
     Map<String, String> values =
         Map.of(

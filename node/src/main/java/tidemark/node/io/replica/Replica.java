@@ -11,6 +11,8 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.SiteLayout;
 
 /** One copy's database, as it belongs to one set of queues. */
 public final class Replica {
@@ -67,7 +69,7 @@ public final class Replica {
 
   public Session openForKeys(Scope scope, String purpose)
       throws SQLException, CopyNotBuiltException {
-    Session session = open(scope, purpose).withNetworkTimeout(NETWORK_TIMEOUT);
+    Session session = openAsOwner(scope, purpose).withNetworkTimeout(NETWORK_TIMEOUT);
     session.execute(PLANS);
     session.execute(SPARSE_WAL);
     return session;
@@ -113,6 +115,19 @@ public final class Replica {
     }
     throw new CopyNotBuiltException(
         copy, installed && Installation.wasEmptiedWithAllShards(session));
+  }
+
+  /** For a session that changes the copy's tables. */
+  public Session openAsOwner(Scope scope, String purpose)
+      throws SQLException, CopyNotBuiltException {
+    Session session = open(scope, purpose);
+    Layouts.require(copy, session);
+    layout().admit(session);
+    return session;
+  }
+
+  public SiteLayout layout() {
+    return Layouts.of(copy);
   }
 
   public Shard shard() {

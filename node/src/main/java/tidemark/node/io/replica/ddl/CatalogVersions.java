@@ -63,7 +63,25 @@ public final class CatalogVersions {
       Optional<SchemaChange> schemaChange,
       int advanced,
       String revert,
-      CatalogDiff difference) {}
+      Set<Integer> renewed,
+      Set<Integer> touched) {
+    Addition(
+        Entry entry,
+        Optional<SchemaChange> schemaChange,
+        int advanced,
+        String revert,
+        CatalogDiff difference) {
+      this(entry, schemaChange, advanced, revert, difference.renewed(), difference.views());
+    }
+  }
+
+  /**
+   * A schema change that is published by the transaction that makes it, and so is never reverted.
+   *
+   * @param renewed the tables that have lost their rows
+   */
+  public record Made(
+      Entry entry, SchemaChange change, Set<Integer> renewed, Set<Integer> touched) {}
 
   private final Session session;
   private final CatalogStore store;
@@ -171,13 +189,29 @@ public final class CatalogVersions {
 
   /** Appends entries, which are not shown yet. */
   void add(List<Addition> additions) throws SQLException {
+    add(additions, false);
+  }
+
+  public void addMade(List<Made> changes) throws SQLException {
+    add(
+        changes.stream()
+            .map(
+                it ->
+                    new Addition(
+                        it.entry(), Optional.of(it.change()), 0, "", it.renewed(), it.touched()))
+            .toList(),
+        true);
+  }
+
+  private void add(List<Addition> additions, boolean shown) throws SQLException {
     if (additions.isEmpty()) {
       return;
     }
     List<CatalogStore.Columns> columns = store.columnsFor(additions);
     session.call(
         "INSERT INTO tidemark_data.catalog (number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed, touched, shown)"
-            + " SELECT number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed::int4[], touched::int4[], false"
+            + " SELECT number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed::int4[], touched::int4[], "
+            + shown
             + " FROM unnest(?::int8[], ?::int8[], ?::int8[], ?::text[], ?::text[], ?::text[], ?::int4[], ?::text[], ?::text[], ?::text[])"
             + " entry(number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed, touched)",
         additions.stream().mapToLong(each -> each.entry().number()).toArray(),
@@ -188,8 +222,8 @@ public final class CatalogVersions {
         columns.stream().map(CatalogStore.Columns::source).toArray(String[]::new),
         additions.stream().mapToInt(Addition::advanced).toArray(),
         additions.stream().map(Addition::revert).toArray(String[]::new),
-        additions.stream().map(each -> array(each.difference().renewed())).toArray(String[]::new),
-        additions.stream().map(each -> array(each.difference().views())).toArray(String[]::new));
+        additions.stream().map(each -> array(each.renewed())).toArray(String[]::new),
+        additions.stream().map(each -> array(each.touched())).toArray(String[]::new));
   }
 
   /**

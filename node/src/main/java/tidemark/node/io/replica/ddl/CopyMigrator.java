@@ -233,7 +233,7 @@ public final class CopyMigrator {
   private void follow(
       SchemaChange schemaChange, Lsn commit, SchemaChange.Outcome outcome, Step step)
       throws SQLException {
-    Set<Integer> released = released(schemaChange, outcome);
+    Set<Integer> released = QuarantinedRelation.releasedBy(schemaChange, outcome, quarantined);
     ReducedCatalog made =
         make(
             new Request(
@@ -252,26 +252,6 @@ public final class CopyMigrator {
     quarantine.addReductions(made, commit);
     discardDeferredChanges(outcome);
     new MissedChanges(session).follow(before.source(), schemaChange, outcome, commit);
-  }
-
-  /**
-   * The relations that leave quarantine. A table needs new rows for that. A parent has none, so any
-   * request for a resync will do for it.
-   */
-  private Set<Integer> released(SchemaChange schemaChange, SchemaChange.Outcome outcome) {
-    if (quarantined.isEmpty()) {
-      return Set.of();
-    }
-    Set<Integer> tables = outcome.catalog().tablesById().keySet();
-    Set<Integer> relations = Set.copyOf(ReducedCatalog.relations(outcome.catalog()));
-    return quarantined.stream()
-        .map(QuarantinedRelation::id)
-        .filter(
-            id ->
-                tables.contains(id)
-                    ? outcome.emptied().contains(id)
-                    : !relations.contains(id) || schemaChange instanceof SchemaChange.Close)
-        .collect(Collectors.toSet());
   }
 
   /**

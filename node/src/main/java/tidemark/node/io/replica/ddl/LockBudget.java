@@ -24,7 +24,7 @@ public final class LockBudget {
     return lockTable(session) * 2 / 3;
   }
 
-  static int tablesOnCopy(Session session) throws SQLException {
+  public static int tablesOnCopy(Session session) throws SQLException {
     return tables(session, PER_TABLE_ON_A_COPY);
   }
 

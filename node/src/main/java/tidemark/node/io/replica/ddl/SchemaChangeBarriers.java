@@ -292,11 +292,12 @@ public final class SchemaChangeBarriers {
     if (!(schemaChange instanceof SchemaChange.End
         || schemaChange instanceof SchemaChange.Redefined
         || schemaChange instanceof SchemaChange.Cutoff)) {
-      displayName = name(schemaChange);
+      displayName = nameOf(schemaChange, current.catalog());
     }
   }
 
-  private String name(SchemaChange schemaChange) {
+  /** What the status calls a change to this catalog. */
+  public static String nameOf(SchemaChange schemaChange, Catalog catalog) {
     List<Integer> ids =
         schemaChange instanceof SchemaChange.Ddl ddl
             ? ddl.examined()
@@ -305,7 +306,7 @@ public final class SchemaChangeBarriers {
                 : List.of();
     List<String> tables =
         ids.stream()
-            .map(current.tables()::get)
+            .map(catalog.tablesById()::get)
             .filter(Objects::nonNull)
             .map(Table::qualifiedName)
             .limit(TABLES_NAMED)

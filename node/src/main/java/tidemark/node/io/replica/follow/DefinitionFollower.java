@@ -202,6 +202,9 @@ public final class DefinitionFollower {
     }
     WantedObjects next = load(server, lsn);
     synchronized (this) {
+      if (!kind.showsReportsUpTo(server, wanted.orElseThrow().lsn())) {
+        return false;
+      }
       next.advance(kind.definitions(server), wanted.orElseThrow().lsn());
       next.compareWith(wanted.orElseThrow());
       wanted = Optional.of(next);

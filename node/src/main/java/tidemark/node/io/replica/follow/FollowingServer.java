@@ -25,6 +25,11 @@ public interface FollowingServer {
             "SELECT coalesce(tidemark.lsn(), (SELECT max(lsn) FROM tidemark.consistent), 0)"));
   }
 
+  /** False while another session's open transaction may have some of those reports. */
+  default boolean showsReportsUpTo(Session server, Lsn lsn) throws SQLException {
+    return true;
+  }
+
   /** Takes the roles of a copy that has the LSN, unless it is a copy itself. */
   default void storeRoles(Session server, Lsn lsn) throws SQLException {}
 

@@ -31,7 +31,6 @@ import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.collect.OldVersionCollector;
 import tidemark.node.io.replica.cutoff.CutoffTable;
-import tidemark.node.io.replica.ddl.IndexBuilder;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.RenewedProofs;
 import tidemark.node.io.replica.follow.DefinitionFollower;
@@ -300,12 +299,13 @@ public final class CopyConnection {
         later,
         new Retry("building indexes on " + name),
         inner ->
-            new IndexBuilder(
-                    replica.open(inner, "index"),
+            replica
+                .layout()
+                .keepUp(
+                    replica.openAsOwner(inner, "index"),
                     copy.behindHead()
                         ? Optional.empty()
-                        : Optional.of(new DeclaredIndexRecord(term, site)))
-                .run());
+                        : Optional.of(new DeclaredIndexRecord(term, site))));
   }
 
   private Optional<Set<Lsn>> pins(Session collector) throws SQLException {

@@ -27,7 +27,6 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.ddl.CopyMigrator;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
 import tidemark.node.role.gate.term.LeaderTerm;
@@ -179,8 +178,8 @@ public final class QuarantineRecovery {
     Replica replica =
         new Replica(term.config(), configured, term.setup().id(), term.setup().queues());
     try {
-      Session session = replica.open(scope, "reopen").withNetworkTimeout(TRIAL_TIMEOUT);
-      return CopyMigrator.restorable(session, configured.behindHead(), sample);
+      Session session = replica.openAsOwner(scope, "reopen").withNetworkTimeout(TRIAL_TIMEOUT);
+      return replica.layout().restorable(session, sample);
     } catch (SQLException | CopyNotBuiltException e) {
       LOG.debug("could not try to create the closed tables of {}", configured.name(), e);
       return Set.of();

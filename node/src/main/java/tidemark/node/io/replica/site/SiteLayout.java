@@ -1,0 +1,52 @@
+package tidemark.node.io.replica.site;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.layout.DeclaredIndexes;
+
+/** How one copy stores the source's rows. The bookkeeping is the same for every layout. */
+public interface SiteLayout {
+  /** Why the server cannot hold this layout. It need not have been installed. */
+  List<Problem> problems(Session server) throws SQLException;
+
+  /** The server's settings that make this layout slow. */
+  List<Problem> advice(Session server) throws SQLException;
+
+  boolean supports(Operation operation);
+
+  /** The statements that follow those of the bookkeeping, in the same transaction. */
+  String installScript();
+
+  /** Lets one of Tidemark's own sessions change the copy's tables. */
+  void admit(Session own) throws SQLException;
+
+  /** How an empty copy is given its tables, which refuse readers below {@code since}. */
+  StorageScripts storageScripts(Lsn since);
+
+  /** The statements that give an empty copy these tables, for an operator to read. */
+  List<String> preview(Catalog catalog);
+
+  TableStorage storageOf(Table table);
+
+  /**
+   * Whether a loaded row keeps a tag, as an extra last column. A later attempt at the sync can then
+   * go on with the table, and otherwise copies it again.
+   */
+  boolean tagsLoadedRows();
+
+  /** Whether views can hold the names of tables that are yet to come. Otherwise empty tables do. */
+  boolean hasPlaceholders();
+
+  /** Which of these quarantined relations the copy could now hold in full. It changes nothing. */
+  Set<Integer> restorable(Session session, Set<Integer> relations) throws SQLException;
+
+  /** Builds indexes in the background, and does what else schema changes have left. Never ends. */
+  void keepUp(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception;
+}

@@ -1,0 +1,82 @@
+package tidemark.node.io.replica.tables;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.UUID;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.site.TableStorage;
+
+/** The SQL that fills a real table and indexes it. */
+record RealStorage(Table table) implements TableStorage {
+  /** The most arguments that a row constructor should have; an index row has only the hash. */
+  private static final int HASHED_COLUMNS = 100;
+
+  @Override
+  public String rows() {
+    return Sql.name(table);
+  }
+
+  @Override
+  public String copyIn() {
+    String columns = table.columns().isEmpty() ? "" : " (" + Sql.columns(table) + ")";
+    return "COPY %s%s FROM STDIN".formatted(rows(), columns);
+  }
+
+  @Override
+  public String truncate() {
+    return "TRUNCATE ONLY " + rows();
+  }
+
+  /** The key is the only thing kept unique: a batch does not keep the source's order of rows. */
+  @Override
+  public String createKey() {
+    String name = newName("key");
+    if (table.isKeyless()) {
+      return table.columns().isEmpty()
+          ? ""
+          : table.columns().stream()
+              .limit(HASHED_COLUMNS)
+              .map(column -> Sql.name(column.name()))
+              .collect(
+                  joining(
+                      ", ",
+                      "CREATE INDEX %s ON %s (tidemark_data.row_hash(ROW(".formatted(name, rows()),
+                      ")))"));
+    }
+    String key = table.key().stream().map(this::indexed).collect(joining(", "));
+    return table.key().stream().anyMatch(Table.KeyColumn::isBytewise)
+        ? "CREATE UNIQUE INDEX %1$s ON %2$s (%3$s); ALTER TABLE ONLY %2$s REPLICA IDENTITY USING INDEX %1$s"
+            .formatted(name, rows(), key)
+        : "ALTER TABLE ONLY %s ADD CONSTRAINT %s PRIMARY KEY (%s)".formatted(rows(), name, key);
+  }
+
+  private String indexed(Table.KeyColumn key) {
+    Table.Column column = table.columns().get(key.position());
+    boolean hasOwnClass = column.typeOid() == TypeOid.BPCHAR || column.typeOid() == TypeOid.NAME;
+    return Sql.name(column.name())
+        + (key.isBytewise() ? " COLLATE \"C\"" + (hasOwnClass ? "" : " text_ops") : "");
+  }
+
+  @Override
+  public String createIndex(String definition) {
+    return TrustedNames.in(definition) + createIndex("", definition);
+  }
+
+  /** {@code how} is empty or {@code CONCURRENTLY}. {@link TrustedNames} has to come first. */
+  String createIndex(String how, String definition) {
+    return "CREATE INDEX %s %s ON %s USING %s".formatted(how, newName("index"), rows(), definition);
+  }
+
+  @Override
+  public String analyze() {
+    return "ANALYZE " + rows();
+  }
+
+  /** The prefix tells it from users' indexes, and keeps it out of the way of the source's names. */
+  private static String newName(String kind) {
+    return "_tm_%s_%s".formatted(kind, UUID.randomUUID().toString().replace("-", ""));
+  }
+}

@@ -1,0 +1,66 @@
+package tidemark.node.io.replica.tables;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.site.StorageScripts;
+
+/** Creates real tables before a sync. They are attached while they are empty, and need no scan. */
+final class RealTableScripts implements StorageScripts {
+  @Override
+  public List<String> clearing(Session session, Catalog held) throws SQLException {
+    return session.texts(
+        "SELECT format('SELECT tidemark_data.discard_rows(%L, false)', id) FROM tidemark_data.real_table");
+  }
+
+  /** The server needs room for the new rows now. What is left empty here is dropped later. */
+  @Override
+  public List<String> removals(Session session, Set<Integer> kept) throws SQLException {
+    return session.texts(
+        "SELECT format('TRUNCATE ONLY %s', relation) FROM tidemark_data.retired_table WHERE pg_relation_size(relation) > 0");
+  }
+
+  @Override
+  public Map<Integer, String> tables(Session session, Catalog held, Set<Integer> kept)
+      throws SQLException {
+    return creations(held, TablesLayout.hasVirtualColumns(session));
+  }
+
+  static Map<Integer, String> creations(Catalog held, boolean hasVirtualColumns) {
+    RealSchema schema = new RealSchema(held);
+    Map<Integer, String> scripts = new LinkedHashMap<>();
+    schema
+        .ids()
+        .forEach(id -> scripts.put(id, SchemaScript.creation(schema.get(id), hasVirtualColumns)));
+    return scripts;
+  }
+
+  @Override
+  public Map<Integer, String> links(Session session, Catalog held, IntFunction<Lsn> readableFrom) {
+    return attachments(held);
+  }
+
+  static Map<Integer, String> attachments(Catalog held) {
+    RealSchema schema = new RealSchema(held);
+    Map<Integer, String> scripts = new LinkedHashMap<>();
+    for (int id : schema.ids()) {
+      RealTable table = schema.get(id);
+      if (!table.parents().isEmpty()) {
+        scripts.put(
+            id,
+            table.parents().stream()
+                .map(parent -> SchemaScript.attachment(table, parent))
+                .collect(joining(";\n")));
+      }
+    }
+    return scripts;
+  }
+}

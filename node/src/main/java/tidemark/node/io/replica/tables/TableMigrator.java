@@ -1,0 +1,284 @@
+package tidemark.node.io.replica.tables;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.RetiredObjects;
+import tidemark.node.io.replica.ddl.ReversibleScript;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.quarantine.ContainedChange;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.FreedNames;
+
+/**
+ * Makes schema changes to real tables, in the caller's transaction. A relation for which that fails
+ * is quarantined, and one that gets new rows leaves quarantine. It remembers what the copy has, so
+ * it must not be used after a rollback.
+ */
+final class TableMigrator {
+  private static final String CHANGE = "SELECT * FROM tidemark_data.change_tables(?, ?)";
+
+  /** A schema change, and the commit that it belongs to. */
+  record Change(SchemaChange change, Lsn commit) {}
+
+  /** One change as it is to be made. */
+  private record Step(
+      RealSchema after, String script, Set<Integer> touched, CatalogVersions.Made record) {}
+
+  private final Session session;
+  private final boolean hasVirtualColumns;
+  private final CatalogVersions catalogs;
+  private final QuarantineTable quarantine;
+  private final Map<Integer, Integer> oids = new HashMap<>();
+  private CatalogVersions.Entry latest;
+  private RealSchema schema;
+  private List<QuarantinedRelation> quarantined;
+  private int touchedRelations;
+  private boolean hasNewLabels;
+
+  TableMigrator(Session session) throws SQLException {
+    this.session = session;
+    hasVirtualColumns = TablesLayout.hasVirtualColumns(session);
+    catalogs = new CatalogVersions(session);
+    quarantine = new QuarantineTable(session);
+    latest = catalogs.latest();
+    schema = new RealSchema(latest.catalog());
+    quarantined = quarantine.inForce();
+    session.list(
+        "SELECT id, relation::oid::int4 FROM tidemark_data.real_table",
+        row -> oids.put(row.getInt(1), row.getInt(2)));
+  }
+
+  /** See {@code SiteLayout.restorable}. The trial makes way for any schema change. */
+  static Set<Integer> restorable(Session session, Set<Integer> relations) throws SQLException {
+    new CatalogVersions(session).beginHoldingOffChanges();
+    TableMigrator migrator = new TableMigrator(session);
+    SchemaChange.Outcome unchanged = new SchemaChange.Outcome(migrator.source(), Set.of());
+    Change none = new Change(new SchemaChange.Truncate(List.of()), migrator.latest.since());
+    Set<Integer> restorable = new HashSet<>(relations);
+    restorable.removeAll(migrator.contain(none, unchanged, relations).reductions().keySet());
+    session.execute("ROLLBACK");
+    return restorable;
+  }
+
+  Catalog source() {
+    return latest.source();
+  }
+
+  List<QuarantinedRelation> quarantined() {
+    return quarantined;
+  }
+
+  /** By the source's OID, the replica's. */
+  Map<Integer, Integer> oids() {
+    return oids;
+  }
+
+  /** How many relations this transaction has locked for a change. */
+  int touchedRelations() {
+    return touchedRelations;
+  }
+
+  /** Whether this transaction has given an enum a label, which no row may have until it commits. */
+  boolean hasNewLabels() {
+    return hasNewLabels;
+  }
+
+  void committed() {
+    touchedRelations = 0;
+    hasNewLabels = false;
+  }
+
+  void quarantine(int table, Lsn from, String error) throws SQLException {
+    quarantine.add(source(), table, from, error);
+    quarantined = quarantine.inForce();
+  }
+
+  /** {@code records} is a script to run with the changes. */
+  void make(List<Change> changes, String records) throws SQLException {
+    if (!quarantined.isEmpty()
+        || !source().equals(latest.catalog())
+        || !tryTogether(changes, records)) {
+      run(records, Set.of());
+      for (Change change : changes) {
+        makeAlone(change);
+      }
+    }
+  }
+
+  /** The usual way: all in one statement. Returns false if the server has rejected some of it. */
+  private boolean tryTogether(List<Change> changes, String records) throws SQLException {
+    List<Step> steps = new ArrayList<>();
+    RealSchema reached = schema;
+    for (Change change : changes) {
+      SchemaChange.Outcome outcome = change.change().applyTo(reached.catalog());
+      long number = latest.number() + steps.size() + 1;
+      Step step =
+          plan(reached, change, outcome, ReducedCatalog.of(outcome.catalog()), Set.of(), number);
+      steps.add(step);
+      reached = step.after();
+    }
+    Set<Integer> touched = new HashSet<>();
+    steps.forEach(step -> touched.addAll(step.touched()));
+    String script = steps.stream().map(Step::script).collect(joining(";\n", records + ";\n", ""));
+    try {
+      note(
+          touched,
+          query(session.guardedBy("SAVEPOINT together"), "; RELEASE together", script, touched));
+    } catch (SQLException e) {
+      if (!Database.isRejection(e)) {
+        throw e;
+      }
+      session.execute("ROLLBACK TO together; RELEASE together");
+      return false;
+    }
+    record(steps);
+    return true;
+  }
+
+  private void makeAlone(Change change) throws SQLException {
+    SchemaChange.Outcome outcome = change.change().applyTo(source());
+    Set<Integer> released = QuarantinedRelation.releasedBy(change.change(), outcome, quarantined);
+    ReducedCatalog made = contain(change, outcome, released);
+    record(List.of(plan(schema, change, outcome, made, released, latest.number() + 1)));
+    Set<Integer> failedAgain = made.reductions().keySet();
+    quarantine.end(
+        released.stream().filter(id -> !failedAgain.contains(id)).toList(), change.commit());
+    quarantine.addReductions(made, change.commit());
+    quarantined = quarantine.inForce();
+  }
+
+  /** Makes as much of the change as the server accepts, and returns what it then holds. */
+  private ReducedCatalog contain(Change change, SchemaChange.Outcome outcome, Set<Integer> released)
+      throws SQLException {
+    ReducedCatalog wanted = present().restoring(released).withSource(outcome.catalog());
+    long number = latest.number() + 1;
+    Set<Integer> suspects = new HashSet<>(released);
+    suspects.addAll(plan(schema, change, outcome, wanted, released, number).touched());
+    Set<Integer> touched = new HashSet<>();
+    ContainedChange.Ddl ddl =
+        target -> {
+          Step step = plan(schema, change, outcome, target, released, number);
+          touched.addAll(step.touched());
+          query(session, "", step.script(), step.touched());
+        };
+    ReducedCatalog made =
+        new ContainedChange(session, ddl).make(wanted, latest.catalog(), () -> suspects);
+    run("", touched);
+    return made;
+  }
+
+  private ReducedCatalog present() {
+    return ReducedCatalog.of(source(), latest.catalog(), quarantined);
+  }
+
+  private Step plan(
+      RealSchema before,
+      Change change,
+      SchemaChange.Outcome outcome,
+      ReducedCatalog target,
+      Set<Integer> released,
+      long number) {
+    Catalog held = target.held();
+    RealSchema after = new RealSchema(held);
+    // A stand-in is never altered, but made anew.
+    Set<Integer> standIns = new HashSet<>(target.reductions().keySet());
+    Set<Integer> replaced =
+        new HashSet<>(quarantined.isEmpty() ? Set.of() : present().reductions().keySet());
+    standIns.removeIf(id -> replaced.remove(id) && before.agreesOn(id, after));
+    replaced.addAll(standIns);
+    Set<Integer> emptied = new HashSet<>(outcome.emptied());
+    emptied.addAll(released);
+    emptied.addAll(replaced);
+    emptied.removeIf(
+        id -> !after.has(id) || (!after.get(id).holdsRows() && !replaced.contains(id)));
+    SchemaScript script =
+        new SchemaScript(
+            before,
+            after,
+            new SchemaScript.Effects(emptied, released, replaced, change.change().fills()),
+            changeTypes(before.catalog(), held, new RetiredObjects(change.commit(), number)),
+            hasVirtualColumns);
+    CatalogVersions.Entry entry =
+        new CatalogVersions.Entry(number, change.commit(), held, target.source());
+    return new Step(
+        after,
+        script.text() + discardDeferred(before.catalog(), outcome),
+        script.touched(),
+        new CatalogVersions.Made(entry, change.change(), emptied, script.touched()));
+  }
+
+  private String changeTypes(Catalog before, Catalog after, RetiredObjects retired) {
+    if (before.types().equals(after.types())) {
+      return "";
+    }
+    Map<Integer, UserType> known =
+        before.types().stream().collect(Collectors.toMap(UserType::id, type -> type));
+    StringBuilder script = new StringBuilder();
+    for (UserType type : after.types()) {
+      if (!type.equals(known.get(type.id()))) {
+        script.append(FreedNames.yieldingTo(type));
+        hasNewLabels |= known.containsKey(type.id()) && !type.labels().isEmpty();
+      }
+    }
+    ReversibleScript steps = new ReversibleScript();
+    retired.changeTypes(new CatalogDiff(before, after, Set.of()), steps);
+    return script + steps.forward() + ";\nUPDATE tidemark_data.shard SET sweep_is_due = true";
+  }
+
+  /** The changes that were set aside for a resync end with the rows that it has brought. */
+  private static String discardDeferred(Catalog before, SchemaChange.Outcome outcome) {
+    String streams =
+        before.closed().keySet().stream()
+            .filter(id -> outcome.emptied().contains(id) || outcome.catalog().table(id).isEmpty())
+            .map(id -> Long.toString(StagedChanges.deferredStream(id)))
+            .collect(joining(", "));
+    return streams.isEmpty()
+        ? ""
+        : ";\nDELETE FROM tidemark_data.stage WHERE stream IN (" + streams + ")";
+  }
+
+  private void record(List<Step> steps) throws SQLException {
+    if (!steps.isEmpty()) {
+      catalogs.addMade(steps.stream().map(Step::record).toList());
+      latest = steps.get(steps.size() - 1).record().entry();
+      schema = steps.get(steps.size() - 1).after();
+    }
+  }
+
+  private void run(String script, Set<Integer> touched) throws SQLException {
+    note(touched, query(session, "", script, touched));
+  }
+
+  private static List<Map.Entry<Integer, Integer>> query(
+      Session session, String afterwards, String script, Set<Integer> touched) throws SQLException {
+    return session.list(
+        CHANGE + afterwards,
+        row -> Map.entry(row.getInt(1), row.getInt(2)),
+        script,
+        touched.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private void note(Set<Integer> touched, List<Map.Entry<Integer, Integer>> found) {
+    touchedRelations += touched.size();
+    touched.forEach(oids::remove);
+    found.forEach(each -> oids.put(each.getKey(), each.getValue()));
+  }
+}

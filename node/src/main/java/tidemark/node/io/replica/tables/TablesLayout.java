@@ -1,0 +1,100 @@
+package tidemark.node.io.replica.tables;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.extension.Extension;
+import tidemark.node.io.replica.layout.DeclaredIndexes;
+import tidemark.node.io.replica.site.Operation;
+import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.site.StorageScripts;
+import tidemark.node.io.replica.site.TableStorage;
+import tidemark.node.io.replica.view.ReaderSchema;
+
+/** Real tables on a single server, which the extension writes and guards. */
+public final class TablesLayout implements SiteLayout {
+  /** The table by which a database is known to have this layout. */
+  public static final String RECORD = "tidemark_data.real_table";
+
+  @Override
+  public List<Problem> problems(Session server) throws SQLException {
+    return Extension.problem(server).stream().toList();
+  }
+
+  @Override
+  public List<Problem> advice(Session server) throws SQLException {
+    return server.problems(Sql.load(getClass(), "advice.sql"));
+  }
+
+  @Override
+  public boolean supports(Operation operation) {
+    return false;
+  }
+
+  @Override
+  public List<String> preview(Catalog catalog) {
+    return Stream.of(
+            RealTableScripts.creations(catalog, true), RealTableScripts.attachments(catalog))
+        .flatMap(scripts -> scripts.values().stream())
+        .toList();
+  }
+
+  /** The extension's functions come after the search paths are pinned, which would slow them. */
+  @Override
+  public String installScript() {
+    return Stream.of("install.sql", "guards.sql", "changes.sql", "partitions.sql")
+            .map(name -> Sql.load(getClass(), name))
+            .collect(Collectors.joining("", Extension.OWN_SESSION + ";\n", ""))
+        + ReaderSchema.pinSearchPath()
+        + Extension.INSTALL
+        + Sql.load(getClass(), "privileges.sql");
+  }
+
+  @Override
+  public void admit(Session own) throws SQLException {
+    own.execute(Extension.OWN_SESSION);
+  }
+
+  @Override
+  public StorageScripts storageScripts(Lsn since) {
+    return new RealTableScripts();
+  }
+
+  @Override
+  public TableStorage storageOf(Table table) {
+    return new RealStorage(table);
+  }
+
+  @Override
+  public boolean tagsLoadedRows() {
+    return false;
+  }
+
+  @Override
+  public boolean hasPlaceholders() {
+    return false;
+  }
+
+  @Override
+  public Set<Integer> restorable(Session session, Set<Integer> relations) throws SQLException {
+    return TableMigrator.restorable(session, relations);
+  }
+
+  @Override
+  public void keepUp(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception {
+    new TableUpkeep(session).run();
+  }
+
+  static boolean hasVirtualColumns(Session server) throws SQLException {
+    return server.number("SHOW server_version_num") >= 180000;
+  }
+}

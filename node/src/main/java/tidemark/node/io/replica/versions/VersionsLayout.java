@@ -1,0 +1,116 @@
+package tidemark.node.io.replica.versions;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CopyMigrator;
+import tidemark.node.io.replica.ddl.IndexBuilder;
+import tidemark.node.io.replica.layout.DeclaredIndexes;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.site.Operation;
+import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.site.StorageScripts;
+import tidemark.node.io.replica.site.TableStorage;
+
+/** Views over row versions, on a single server or a shard. They need nothing of the server. */
+public record VersionsLayout(boolean behindHead) implements SiteLayout {
+  private record Storage(TableLayout layout) implements TableStorage {
+    @Override
+    public String rows() {
+      return layout.current();
+    }
+
+    @Override
+    public String copyIn() {
+      return layout.copyInWithLsn();
+    }
+
+    @Override
+    public String truncate() {
+      return "TRUNCATE " + layout.versions();
+    }
+
+    @Override
+    public String createKey() {
+      return layout.indexes().key();
+    }
+
+    @Override
+    public String createIndex(String definition) {
+      return layout.indexes().onBoth(definition);
+    }
+
+    /**
+     * Before PostgreSQL 18 a parent's children have to be named too, or the planner assumes ten
+     * pages for an empty undo table.
+     */
+    @Override
+    public String analyze() {
+      return "ANALYZE " + String.join(", ", layout.current(), layout.undo(), layout.versions());
+    }
+  }
+
+  @Override
+  public List<Problem> problems(Session server) {
+    return List.of();
+  }
+
+  @Override
+  public List<Problem> advice(Session server) {
+    return List.of();
+  }
+
+  @Override
+  public boolean supports(Operation operation) {
+    return true;
+  }
+
+  @Override
+  public List<String> preview(Catalog catalog) {
+    return new VersionScripts(behindHead, Lsn.ZERO).preview(catalog);
+  }
+
+  @Override
+  public String installScript() {
+    return "";
+  }
+
+  @Override
+  public void admit(Session own) {}
+
+  @Override
+  public StorageScripts storageScripts(Lsn since) {
+    return new VersionScripts(behindHead, since);
+  }
+
+  @Override
+  public TableStorage storageOf(Table table) {
+    return new Storage(new TableLayout(table));
+  }
+
+  @Override
+  public boolean tagsLoadedRows() {
+    return true;
+  }
+
+  @Override
+  public boolean hasPlaceholders() {
+    return true;
+  }
+
+  @Override
+  public Set<Integer> restorable(Session session, Set<Integer> relations) throws SQLException {
+    return CopyMigrator.restorable(session, behindHead, relations);
+  }
+
+  @Override
+  public void keepUp(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception {
+    new IndexBuilder(session, declared).run();
+  }
+}

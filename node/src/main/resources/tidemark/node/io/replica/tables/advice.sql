@@ -1,0 +1,12 @@
+-- The server settings that real tables work without, but badly, each as message, detail and hint.
+SELECT message, detail, hint
+FROM (
+  VALUES (
+    current_setting('max_worker_processes')::int < 24, 'the replica has few background workers for writing its tables',
+    format('max_worker_processes is %s. Tidemark uses those that are free, and parallel queries compete for them.',
+      current_setting('max_worker_processes')),
+    'For a busy source, run: ALTER SYSTEM SET max_worker_processes = 40; and restart the server.'),
+  (NOT current_setting('autovacuum')::bool, 'the replica has autovacuum turned off',
+    'Nothing else vacuums or analyzes real tables.', 'Run: ALTER SYSTEM RESET autovacuum; SELECT pg_reload_conf();')
+) checks(failed, message, detail, hint)
+WHERE failed

@@ -1,0 +1,224 @@
+-- The steps of a SchemaScript. Each takes the OID that the relation has on the source.
+
+CREATE FUNCTION tidemark_data.real_relation(source_oid int4) RETURNS regclass LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  found_relation regclass := (SELECT relation FROM tidemark_data.real_table JOIN pg_class c ON c.oid = relation WHERE id = source_oid);
+BEGIN
+  IF found_relation IS NULL THEN
+    RAISE 'the replica has no table for the OID %', source_oid::oid USING ERRCODE = '42P01';
+  END IF;
+  RETURN found_relation;
+END $$;
+
+-- Runs a script, and returns the OIDs that the given relations have afterwards. Autovacuum gives way to a session that has
+-- waited for deadlock_timeout. Our own index builds never do, so they are cancelled, and begin again later.
+CREATE FUNCTION tidemark_data.change_tables(script text, touched int4[]) RETURNS TABLE (source_oid int4, replica_oid int4)
+  LANGUAGE plpgsql SET lock_timeout = '400ms' SET deadlock_timeout = '10ms' AS $$
+BEGIN
+  PERFORM FROM tidemark_data.setup FOR NO KEY UPDATE;
+  IF cardinality(touched) > 0 THEN
+    PERFORM pg_stat_clear_snapshot();
+    PERFORM pg_cancel_backend(pid) FROM pg_stat_get_activity(NULL) a
+    WHERE CASE WHEN application_name = 'tidemark index' AND state = 'active' AND strpos(query, ' CONCURRENTLY ') > 0
+        AND datid = (tidemark.incarnation())[1] AND pg_get_userbyid(usesysid) = session_user
+      THEN EXISTS (SELECT FROM pg_locks l JOIN tidemark_data.real_table t USING (relation) WHERE l.pid = a.pid AND id = ANY (touched)) END;
+  END IF;
+  EXECUTE script;
+  RETURN QUERY SELECT id, relation::oid::int4 FROM tidemark_data.real_table WHERE id = ANY (touched);
+END $$;
+
+-- Takes the name from whatever else has it, and runs a statement that gives it to a table.
+CREATE FUNCTION tidemark_data.take_name(schema name, name name, statement text) RETURNS regclass LANGUAGE plpgsql AS $$
+DECLARE
+  qualified text := format('%I.%I', schema, name);
+BEGIN
+  PERFORM tidemark_data.hold_schemas(ARRAY[schema]);
+  IF to_regclass(qualified) IS NOT NULL OR to_regtype(qualified) IS NOT NULL THEN
+    PERFORM tidemark_data.yield_name(qualified);
+    PERFORM tidemark_data.claim_name(qualified, true);
+  END IF;
+  EXECUTE statement;
+  PERFORM tidemark_data.require_same_schemas(ARRAY[schema]);
+  RETURN qualified::regclass;
+END $$;
+
+-- An older snapshot is refused the new table by its own name. Through a parent it rightly finds no rows there.
+CREATE FUNCTION tidemark_data.create_table(source_oid int4, schema name, name name, statement text) RETURNS void
+  LANGUAGE plpgsql AS $$
+DECLARE
+  created regclass := tidemark_data.take_name(schema, name, statement);
+BEGIN
+  PERFORM tidemark.make_private(created);
+  INSERT INTO tidemark_data.real_table VALUES (source_oid, created);
+  INSERT INTO tidemark_data.guarded_table (relation, changed) VALUES (created, pg_current_xact_id());
+  -- A table that replaces another gets the grants that only the replica had on that.
+  PERFORM tidemark_data.change_grants('TABLE', created, '[]', own_grants) FROM tidemark_data.followed
+  WHERE (object, kind) = (source_oid, 'TABLE') AND own_grants <> '[]';
+  UPDATE tidemark_data.followed SET own_grants = '[]' WHERE (object, kind) = (source_oid, 'TABLE');
+  PERFORM tidemark_data.note_view(source_oid, created, 0, NULL);
+END $$;
+
+-- For a change to the table's definition that older snapshots must not see.
+CREATE FUNCTION tidemark_data.alter_table(source_oid int4, action text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  altered regclass := tidemark_data.real_relation(source_oid);
+BEGIN
+  PERFORM tidemark_data.finish_detaching(partition) FROM tidemark_data.detaching WHERE altered IN (parent, partition);
+  EXECUTE format('ALTER TABLE %s %s', altered, action);
+  PERFORM tidemark_data.mark_changed(altered);
+END $$;
+
+-- The first half of a rename. Two tables may be exchanging their names.
+CREATE FUNCTION tidemark_data.give_up_name(source_oid int4) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('ALTER TABLE %s RENAME TO %I', tidemark_data.real_relation(source_oid), '_tm_' || gen_random_uuid());
+END $$;
+
+CREATE FUNCTION tidemark_data.rename_table(source_oid int4, schema name, name name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  renamed regclass := tidemark_data.real_relation(source_oid);
+BEGIN
+  PERFORM tidemark_data.take_name(schema, name, format(
+    'ALTER TABLE %1$s SET SCHEMA %2$I; ALTER TABLE %2$I.%3$I RENAME TO %4$I', renamed, schema, relname, name))
+  FROM pg_class WHERE oid = renamed;
+  UPDATE tidemark_data.guarded_table SET changed = pg_current_xact_id() WHERE relation = renamed;
+  UPDATE tidemark_data.followed SET due_at = 0 WHERE (object, kind) = (source_oid, 'TABLE');
+END $$;
+
+-- Comes before a column is dropped or gets another type, which PostgreSQL refuses while a view uses it. The source's views
+-- are made again with the commit. A view of the replica's own makes the change fail, and the table is then replaced.
+CREATE FUNCTION tidemark_data.free_column(source_oid int4, name name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  holder regclass := tidemark_data.real_relation(source_oid);
+  users oid[] := ARRAY(
+    SELECT coalesce((SELECT ev_class FROM pg_rewrite WHERE (tableoid, oid) = (classid, objid)), objid)
+    FROM pg_attribute JOIN pg_depend ON (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+    WHERE (attrelid, attname) = (holder, name) AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass));
+  view regclass;
+BEGIN
+  IF users = '{}' THEN
+    RETURN;
+  END IF;
+  PERFORM tidemark_data.withdraw(object, kind) FROM tidemark_data.followed WHERE relation::oid = ANY (users) OR routine::oid = ANY (users);
+  -- drop_spent() waits for no lock.
+  FOR view IN SELECT relation FROM tidemark_data.spent JOIN pg_class c ON c.oid = relation AND relkind = 'v' LOOP
+    EXECUTE format('ALTER VIEW %s RESET (check_option)', view);
+  END LOOP;
+  PERFORM tidemark_data.drop_spent();
+END $$;
+
+-- Drops the index by which rows are found.
+CREATE FUNCTION tidemark_data.drop_key(source_oid int4) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE coalesce((
+    SELECT string_agg(
+      CASE WHEN indisprimary THEN format('ALTER TABLE ONLY %s DROP CONSTRAINT %I', indrelid::regclass, relname)
+        ELSE format('DROP INDEX %s', indexrelid::regclass) END, ';')
+    FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+    WHERE indrelid = tidemark_data.real_relation(source_oid) AND (relname ^@ '_tm_key_') IS TRUE), '');
+END $$;
+
+-- The source's other indexes on a table, each with its definition as in Table.indexes.
+CREATE FUNCTION tidemark_data.indexes_of(source_oid int4) RETURNS TABLE (index regclass, definition text, is_valid bool)
+  LANGUAGE plpgsql ROWS 3 AS $$
+BEGIN
+  RETURN QUERY SELECT indexrelid::regclass, regexp_replace(pg_get_indexdef(indexrelid), '^(?:"[^"]*"|[^"])*? USING ', ''), indisvalid
+  FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+  WHERE indrelid = (SELECT relation FROM tidemark_data.real_table WHERE id = source_oid) AND (relname ^@ '_tm_index_') IS TRUE;
+END $$;
+
+-- Drops those that the source no longer has, since their expressions may fail on later rows. If a reader is in the way,
+-- that is left to TableUpkeep.
+CREATE FUNCTION tidemark_data.drop_indexes_except(source_oid int4, wanted text[]) RETURNS void
+  LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+BEGIN
+  EXECUTE coalesce((
+    SELECT 'DROP INDEX ' || string_agg(index::text, ', ') FROM tidemark_data.indexes_of(source_oid) WHERE definition <> ALL (wanted)), '');
+EXCEPTION WHEN lock_not_available OR dependent_objects_still_exist THEN
+  NULL;
+END $$;
+
+-- Builds an index at once if the table is small. Any other, and one that fails, is left to TableUpkeep.
+CREATE FUNCTION tidemark_data.index_if_small(source_oid int4, statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_relation_size(tidemark_data.real_relation(source_oid)) <= 256 * 1024 THEN
+    EXECUTE statement;
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  NULL;
+END $$;
+
+-- Renames a table and moves it to tidemark_data. ALTER TABLE would wait for its readers, and for those of its parents.
+CREATE FUNCTION tidemark_data.hide_table(hidden regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  closed oid := 'tidemark_data'::regnamespace;
+BEGIN
+  PERFORM tidemark_data.move_aside('VIEW', hidden);
+  UPDATE pg_class SET relnamespace = closed WHERE oid = hidden;
+  UPDATE pg_class SET relnamespace = closed, relname = '_tm_retired_' || oid
+  WHERE oid = ANY (ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = hidden));
+  UPDATE pg_type SET typnamespace = closed
+  WHERE oid = ANY ((SELECT ARRAY[y.oid, typarray] FROM pg_class c JOIN pg_type y ON y.oid = reltype WHERE c.oid = hidden)::oid[]);
+  UPDATE pg_constraint SET connamespace = closed WHERE conrelid = hidden;
+  UPDATE pg_depend SET refobjid = closed WHERE (classid, objid, refclassid) = ('pg_class'::regclass, hidden, 'pg_namespace'::regclass);
+END $$;
+
+-- The one way by which a table loses all its rows: when it is truncated, closed for a resync, or dropped.
+-- A table that "stays" keeps its OID, and so all that readers have built on it. A small one has its rows deleted, for which
+-- no reader waits, and which older snapshots do not see. If it is to be "refilled" after a failure, its indexes come later.
+-- A table that does not stay loses its name without a lock, and is left to TableUpkeep.
+CREATE FUNCTION tidemark_data.discard_rows(source_oid int4, stays bool, is_refilled bool DEFAULT false) RETURNS void
+  LANGUAGE plpgsql AS $$
+DECLARE
+  discarded regclass := (SELECT relation FROM tidemark_data.real_table WHERE id = source_oid);
+BEGIN
+  IF stays AND NOT is_refilled AND pg_table_size(discarded) <= 8 * 1024 * 1024 THEN
+    EXECUTE format('DELETE FROM ONLY %s', discarded);
+  ELSIF stays THEN
+    EXECUTE format('TRUNCATE ONLY %s', tidemark_data.real_relation(source_oid));
+    PERFORM tidemark_data.mark_changed(discarded, false);
+    PERFORM tidemark_data.drop_indexes_except(source_oid, '{}') WHERE is_refilled;
+  ELSIF discarded IS NOT NULL THEN
+    PERFORM tidemark_data.withdraw(object, kind) FROM tidemark_data.followed_users_of('VIEW', discarded);
+    UPDATE tidemark_data.followed
+    SET relation = NULL, made = NULL, due_at = 0, granted = '[]',
+      own_grants = tidemark_data.grants_except(tidemark_data.grants_on(kind, discarded), granted)
+    WHERE (object, kind) = (source_oid, 'TABLE');
+    UPDATE tidemark_data.expected SET granted = '[]' WHERE (object, kind) = (source_oid, 'TABLE');
+    PERFORM tidemark_data.hide_table(discarded);
+    DELETE FROM tidemark_data.real_table WHERE id = source_oid;
+    INSERT INTO tidemark_data.retired_table VALUES (discarded);
+    UPDATE tidemark_data.guarded_table
+    SET closed = 'The table has been dropped on the source, or another has taken its place on the replica.',
+      hint = 'Try again, in a new transaction. If a view of your own reads the table, create that view again.'
+    WHERE relation = discarded;
+  END IF;
+END $$;
+
+-- A table that reopens has been incomplete for every snapshot until now, and so have its parents, which reopen with it.
+CREATE FUNCTION tidemark_data.set_closed(source_oid int4, is_closed bool) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tidemark_data.guarded_table
+  SET changed = pg_current_xact_id(),
+    closed = CASE WHEN is_closed THEN
+      'Tidemark could not follow a change to it or to one of its partitions, or "tidemark resync" was run for it.' END,
+    hint = CASE WHEN is_closed THEN
+      'Try again later. "tidemark status" and the view tidemark.closed_tables give the reason and the fix.' END
+  WHERE relation = tidemark_data.real_relation(source_oid);
+END $$;
+
+-- tidemark.admit() refuses the roles to which the source's row security applies. The policy here admits everyone, and is
+-- there only to keep the table's values out of pg_stats.
+CREATE FUNCTION tidemark_data.set_row_security(source_oid int4, limits jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  limited regclass := tidemark_data.real_relation(source_oid);
+BEGIN
+  IF (SELECT relrowsecurity FROM pg_class WHERE oid = limited) <> (limits IS NOT NULL) THEN
+    EXECUTE format(
+      CASE WHEN limits IS NULL THEN 'ALTER TABLE ONLY %1$s DISABLE ROW LEVEL SECURITY; DROP POLICY _tm_admitted ON %1$s'
+        ELSE 'ALTER TABLE ONLY %1$s ENABLE ROW LEVEL SECURITY; CREATE POLICY _tm_admitted ON %1$s FOR SELECT USING (true)' END,
+      limited);
+  END IF;
+  UPDATE tidemark_data.real_table SET row_security = limits WHERE id = source_oid;
+  UPDATE tidemark_data.guarded_table SET asks = limits IS NOT NULL, changed = pg_current_xact_id() WHERE relation = limited;
+END $$;

@@ -1,0 +1,86 @@
+-- How the extension's guards learn what the bookkeeping knows.
+
+-- The extension lets readers in while tidemark.serving has a valid row, whichever session has written that.
+CREATE FUNCTION tidemark_data.follow_serving() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (
+      SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness)) THEN
+    PERFORM tidemark_data.unvouch();
+  ELSIF tg_op = 'INSERT' THEN
+    PERFORM tidemark_data.vouch();
+  END IF;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER follow_serving AFTER INSERT OR DELETE OR TRUNCATE ON tidemark.serving
+  EXECUTE FUNCTION tidemark_data.follow_serving();
+ALTER TABLE tidemark.serving ENABLE ALWAYS TRIGGER follow_serving;
+
+-- The extension calls this for each table that a statement names, if that table's row in guarded_table "asks", or the
+-- row of relation 0 does. "reader" is the role whose privileges count: the current one, or the owner of a view.
+CREATE FUNCTION tidemark.admit(named regclass, reader oid) RETURNS void LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  PERFORM tidemark.guard();
+  IF EXISTS (SELECT FROM tidemark.quarantined) THEN
+    PERFORM tidemark.not_quarantined(named::text, ARRAY(
+      WITH RECURSIVE below(member) AS (
+        SELECT named::oid UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = member WHERE NOT inhdetachpending)
+      SELECT id FROM below JOIN tidemark.real_tables ON relation = member));
+  END IF;
+  IF EXISTS (
+      SELECT FROM tidemark.real_tables
+      WHERE CASE WHEN relation = named AND row_security IS NOT NULL
+        THEN tidemark.is_exempt(row_security, pg_get_userbyid(reader)) IS NOT TRUE END) THEN
+    RAISE 'permission denied for table %, which has row security on the source', named USING ERRCODE = '42501',
+      DETAIL = 'A site with the layout "tables" does not apply policies yet. It admits only the roles that see every row.',
+      HINT = 'Read it on a site with the layout "versions".';
+  END IF;
+END $$;
+
+-- Has the extension ask about every table while tidemark.guard() or a quarantine may refuse some reader. That makes each
+-- statement slower, and is rare. The lock orders two sessions, of which one adds a doubt and the other removes one.
+CREATE FUNCTION tidemark_data.note_doubts() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  asked bool := (SELECT asks FROM tidemark_data.guarded_table WHERE relation = 0::regclass FOR UPDATE);
+BEGIN
+  IF asked <> (
+      EXISTS (TABLE tidemark.unfollowed) OR EXISTS (TABLE tidemark.former_owners) OR EXISTS (TABLE tidemark.unlike_text_search)
+      OR EXISTS (TABLE tidemark.replaced_views) OR EXISTS (TABLE tidemark.extra_memberships) OR EXISTS (TABLE tidemark.quarantined)
+      OR EXISTS (
+        SELECT FROM tidemark.source_roles
+        WHERE server_started <> pg_postmaster_start_time() AND (
+          EXISTS (SELECT FROM jsonb_each(memberships) WHERE NOT key ^@ 'pg_' AND NOT value ? 'set')
+          OR (cardinality(unsettled) > 0 OR unset IS NOT NULL) AND to_regrole(quote_ident(name)) IS NOT NULL))) THEN
+    UPDATE tidemark_data.guarded_table SET asks = NOT asked WHERE relation = 0::regclass;
+  END IF;
+  RETURN NULL;
+END $$;
+
+DO $$
+DECLARE
+  watched regclass;
+BEGIN
+  FOREACH watched IN ARRAY '{tidemark.unfollowed, tidemark.former_owners, tidemark.unlike_text_search, tidemark.replaced_views,
+      tidemark.extra_memberships, tidemark.source_roles, tidemark_data.quarantine}'::regclass[] LOOP
+    EXECUTE format(
+      'CREATE TRIGGER note_doubts AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION tidemark_data.note_doubts();'
+      'ALTER TABLE %1$s ENABLE ALWAYS TRIGGER note_doubts', watched);
+  END LOOP;
+END $$;
+
+-- Real tables have no earlier row versions. These two take the place of the functions of the layout "versions".
+CREATE FUNCTION tidemark.refuse_the_past() RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE 'a site with the layout "tables" keeps no cut-offs and no pins' USING ERRCODE = '0A000',
+    HINT = 'Run RESET tidemark.as_of. For cut-offs, add a site with layout = "versions"; see docs/layouts.md.';
+END $$;
+
+CREATE OR REPLACE FUNCTION tidemark.find_cutoff(wanted text, consistent int8) RETURNS int8
+  LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RETURN tidemark.refuse_the_past();
+END $$;
+
+CREATE OR REPLACE FUNCTION tidemark.pin() RETURNS pg_lsn LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN '0/0'::pg_lsn + tidemark.refuse_the_past();
+END $$;
