@@ -1,7 +1,5 @@
 package tidemark.node.io.promotion;
 
-import tidemark.node.io.replica.layouts.Layouts;
-import tidemark.node.io.replica.site.Operation;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +18,8 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.layouts.Layouts;
+import tidemark.node.io.replica.site.Operation;
 
 /** Finds the lasting reasons for which a promotion would fail, long before one is needed. */
 public final class PromotionReadiness {

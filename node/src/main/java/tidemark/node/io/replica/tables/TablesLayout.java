@@ -51,7 +51,8 @@ public final class TablesLayout implements SiteLayout {
   /** The extension's functions come after the search paths are pinned, which would slow them. */
   @Override
   public String installScript() {
-    return Stream.of("install.sql", "guards.sql", "changes.sql", "partitions.sql")
+    return Stream.of(
+                "install.sql", "guards.sql", "changes.sql", "partitions.sql", "publish-batch.sql")
             .map(name -> Sql.load(getClass(), name))
             .collect(Collectors.joining("", Extension.OWN_SESSION + ";\n", ""))
         + ReaderSchema.pinSearchPath()

@@ -18,6 +18,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.tables.LeaderSchema;
+import tidemark.node.io.replica.tables.LeaderSchemas;
 
 /**
  * Writes jobs and commits batches. That happens on the assignment's own leader, but for the commit
@@ -26,6 +27,7 @@ import tidemark.node.io.replica.tables.LeaderSchema;
 final class BatchWriter {
   private final Destination destination;
   private final Leader own;
+  private final LeaderSchemas schemas;
   private final LeaderSchema ownSchema;
   private final EarlyLeaders early;
 
@@ -43,7 +45,8 @@ final class BatchWriter {
   BatchWriter(Scope scope, Destination destination) throws SQLException, CopyNotBuiltException {
     this.destination = destination;
     own = new Leader(scope, destination);
-    ownSchema = destination.schemaOn(own.session());
+    schemas = destination.schemas(scope);
+    ownSchema = schemas.on(own.session());
     leader = own;
     schema = ownSchema;
     early = new EarlyLeaders(scope, destination, this::target);
@@ -118,7 +121,7 @@ final class BatchWriter {
     leader.flush();
     if (!job.barriers().isEmpty()) {
       if (!hasChangedSchema && !leader.equals(own)) {
-        LeaderSchema other = destination.schemaOn(leader.session());
+        LeaderSchema other = schemas.on(leader.session());
         other.load();
         schema = other;
       }

@@ -8,7 +8,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.tables.LeaderSchema;
+import tidemark.node.io.replica.tables.LeaderSchemas;
 
 /** The server that an assignment writes to, and the settings under which it began. */
 public record Destination(Config config, Replica replica, Assignment assignment) {
@@ -20,9 +20,9 @@ public record Destination(Config config, Replica replica, Assignment assignment)
     return config.site(copy().site()).waitsForClosedTables();
   }
 
-  @SuppressWarnings("DoNotCallSuggester")
-  LeaderSchema schemaOn(Session leader) throws SQLException {
-    throw new SQLException("this build cannot follow a site of real tables yet", "0A000");
+  LeaderSchemas schemas(Scope scope) {
+    return new LeaderSchemas(
+        scope, config, copy(), replica.queues(), inner -> replica.openForKeys(inner, "follow"));
   }
 
   /** The name is that by which a later assignment ends this one's sessions. */

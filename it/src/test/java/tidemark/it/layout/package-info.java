@@ -1,2 +1,0 @@
-/** What readers and operators get from a site of real tables. */
-package tidemark.it.layout;

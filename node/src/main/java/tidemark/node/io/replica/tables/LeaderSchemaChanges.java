@@ -1,0 +1,146 @@
+package tidemark.node.io.replica.tables;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.tables.SiteSchema;
+import tidemark.core.tables.wire.TargetTable;
+import tidemark.node.SourceMessageCodec;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.ddl.LastWholeRows;
+import tidemark.node.io.replica.ddl.LockBudget;
+import tidemark.node.io.replica.ddl.ReaderEviction;
+import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.follow.DefinitionFollower;
+
+/** Makes a batch's schema changes and definitions on one leader's session. */
+final class LeaderSchemaChanges implements LeaderSchema {
+  /** For a table that is gone. The extension refuses a job that has rows for it. */
+  private static final TargetTable NO_TABLE = TargetTable.of(0);
+
+  @FunctionalInterface
+  private interface Work {
+    void run() throws SQLException;
+  }
+
+  private final Session session;
+  private final ReaderEviction eviction;
+  private final DefinitionFollower definitions;
+  private final int mostRelations;
+  private TableMigrator migrator;
+  private volatile Map<Integer, TargetTable> targets = Map.of();
+  private volatile Optional<String> currentChange = Optional.empty();
+
+  LeaderSchemaChanges(Session session, ReaderEviction eviction, DefinitionFollower definitions)
+      throws SQLException {
+    this.session = session;
+    this.eviction = eviction;
+    this.definitions = definitions;
+    mostRelations = LockBudget.tablesOnCopy(session);
+  }
+
+  @Override
+  public SiteSchema load() throws SQLException {
+    migrator = new TableMigrator(session);
+    return reached();
+  }
+
+  @Override
+  public SiteSchema make(List<StagedChanges.Barrier> run) throws SQLException {
+    List<TableMigrator.Change> changes = new ArrayList<>();
+    StringBuilder reports = new StringBuilder();
+    for (StagedChanges.Barrier barrier : run) {
+      SchemaChange change = (SchemaChange) SourceMessageCodec.CODEC.read(barrier.encodedChange());
+      if (change instanceof SchemaChange.Redefined report) {
+        reports.append(StoredDefinitions.adding(barrier.commit(), barrier.name(), report));
+      } else if (!(change instanceof SchemaChange.Cutoff)) {
+        changes.add(new TableMigrator.Change(change, barrier.commit()));
+        if (!(change instanceof SchemaChange.End)) {
+          currentChange = Optional.of(SchemaChangeBarriers.nameOf(change, migrator.source()));
+        }
+      }
+    }
+    pastReaders(() -> migrator.make(changes, reports.toString()));
+    return reached();
+  }
+
+  /** A row has the table's columns in the replica's order, without the generated ones. */
+  private SiteSchema reached() throws SQLException {
+    Map<Integer, TargetTable> now = new HashMap<>();
+    Map<Integer, TargetTable> before = targets;
+    migrator
+        .oids()
+        .forEach(
+            (id, oid) ->
+                now.put(
+                    id,
+                    before.containsKey(id) && before.get(id).oid() == oid
+                        ? before.get(id)
+                        : TargetTable.of(oid)));
+    targets = now;
+    return new SiteSchema(
+        migrator.source(),
+        migrator.quarantined().isEmpty()
+            ? List.of()
+            : new LastWholeRows(session)
+                .quarantined().stream().filter(it -> it.isInForce()).toList());
+  }
+
+  @Override
+  public boolean needsCommit() {
+    return migrator.hasNewLabels() || migrator.touchedRelations() >= mostRelations;
+  }
+
+  @Override
+  public void beforeCommit(Lsn end) throws SQLException {
+    pastReaders(
+        () -> {
+          session.execute(ReaderEviction.SHORT_LOCK_TIMEOUT);
+          definitions.follow(session, end);
+        });
+  }
+
+  private void pastReaders(Work work) throws SQLException {
+    Scope evicting = eviction.clearWayFor(session);
+    try (evicting) {
+      work.run();
+    } catch (SQLException e) {
+      if (Database.isLockWait(e)) {
+        eviction.blocked();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void committed() {
+    definitions.committed();
+    migrator.committed();
+    eviction.succeeded();
+    currentChange = Optional.empty();
+  }
+
+  @Override
+  public TargetTable target(int table) {
+    return targets.getOrDefault(table, NO_TABLE);
+  }
+
+  @Override
+  public void quarantine(int table, Lsn from, String error) throws SQLException {
+    migrator.quarantine(table, from, error);
+  }
+
+  @Override
+  public Optional<String> currentChange() {
+    return currentChange;
+  }
+}
