@@ -369,7 +369,7 @@ class KnownTablesTest {
   private static Replication replicate(Site site) {
     Database source = Servers.newDatabase();
     source.execute(SCHEMA);
-    return Replication.between(source, site, UnaryOperator.identity());
+    return Replication.between(source, site, Replication::leavingSilentHeads);
   }
 
   /** Asks without a pause, since the moments that matter last a few milliseconds. */

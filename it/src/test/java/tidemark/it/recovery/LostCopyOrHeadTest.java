@@ -106,7 +106,7 @@ class LostCopyOrHeadTest {
   @Test
   void aHeadAnswersWhileItsLeaseIsRenewedOrItsCopiesVouchAndNoLonger() throws SQLException {
     try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
-        Replication replication = replicate(site, UnaryOperator.identity())) {
+        Replication replication = replicate(site, Replication::leavingSilentHeads)) {
       replication.catchUp();
       Database head = site.heads().get(Heads.awaitActive(site)).database();
       try (Connection connection = head.connect();
@@ -170,7 +170,7 @@ class LostCopyOrHeadTest {
   @Test
   void aLostHeadLeavesNoSnapshotOnTheCopies() throws SQLException {
     try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
-        Replication replication = replicate(site, UnaryOperator.identity())) {
+        Replication replication = replicate(site, Replication::leavingSilentHeads)) {
       replication.catchUp();
       Site.Server old = site.heads().get(Heads.awaitActive(site));
       Database spare = site.heads().get(1 - site.heads().indexOf(old)).database();

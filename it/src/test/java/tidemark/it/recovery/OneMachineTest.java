@@ -232,7 +232,7 @@ class OneMachineTest {
   @Test
   void aHeadThatFreezesInASchemaChangeIsNoticedByItsSilence() {
     try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
-        Replication replication = replicate(site, each -> each)) {
+        Replication replication = replicate(site, Replication::leavingSilentHeads)) {
       replication.catchUp();
       int active = Heads.awaitActive(site);
       Site.Server frozen = site.heads().get(active);

@@ -25,7 +25,7 @@ class ReadersWithoutAGateTest {
             Site.start(
                 new Site.Layout(1, 1, 2, false),
                 () -> Postgres.start(Map.of("shared_buffers", "32MB", "max_connections", "80")));
-        Replication started = Replication.between(source, site, it -> it);
+        Replication started = Replication.between(source, site, Replication::leavingSilentHeads);
         Scope readers = new Scope()) {
       Replication replication = started.throughActiveHead(site);
       Database head = replication.replica();

@@ -30,10 +30,14 @@ public final class Jvm {
 
   /**
    * A test's nodes and commands live for seconds. The optimizing compiler would cost more than it
-   * gains, and so would threads for every core of a large machine.
+   * gains, and so would threads for every core of a large machine. The common pool stays large,
+   * since the product asks servers side by side in it.
    */
   public static final List<String> CHEAP =
-      List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ActiveProcessorCount=2",
+          "-Djava.util.concurrent.ForkJoinPool.common.parallelism=16");
 
   private static final String LAB = "tidemark.lab.Lab";
 

@@ -141,6 +141,11 @@ public final class LocalCluster implements AutoCloseable {
       return this;
     }
 
+    public Builder detach(String point) {
+      attached.remove(point);
+      return this;
+    }
+
     public boolean isOfThisBuild() {
       return launcher.isEmpty();
     }

@@ -22,6 +22,9 @@ public final class InjectionPoints {
   /** While attached, the gate takes no role from a node merely because that is slow. */
   public static final String IGNORE_SLOWNESS = "ignore-slowness";
 
+  /** While attached, the gate waits as long for a head with a spare as for an only one. */
+  public static final String WAIT_FOR_HEADS = "wait-for-heads";
+
   private static final Duration POLL = Duration.ofMillis(10);
   private static final Optional<Path> FOLDER =
       Optional.ofNullable(System.getProperty(PROPERTY)).map(Path::of);
