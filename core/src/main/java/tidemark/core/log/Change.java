@@ -95,6 +95,7 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
     }
   }
 
+  @SuppressWarnings("EnumOrdinal") // The ordinals are the format.
   public void writeTo(ByteWriter out) {
     row.writeTo(
         out.int8(kind.ordinal())

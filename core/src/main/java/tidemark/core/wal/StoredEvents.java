@@ -149,6 +149,7 @@ public final class StoredEvents {
       return heapBytes;
     }
 
+    @SuppressWarnings("EnumOrdinal") // It is never stored.
     void add(WalEvent.Context context, Change change) {
       heapBytes += change.heapBytes();
       if (change instanceof Change.Row row
