@@ -66,7 +66,8 @@ public sealed interface Action
 
   /**
    * Store for later terms that above this LSN, the site has published none at which the source had
-   * a closed table. A term in which the site does not wait must undo that before it begins.
+   * a closed table. A term in which the site does not wait must undo that before it begins. {@link
+   * Lsn#MAX} undoes it within a term, and is answered by {@link Event.WaitingCeased}.
    */
   record StoreUnwaited(String site, Lsn lsn) implements Action {}
 

@@ -102,7 +102,12 @@ final class ClusterState {
       TimedLsn granted =
           copy.phase() == CopyPhase.FOLLOWING ? copy.commitLimit().granted() : TimedLsn.ZERO;
       return new AssignmentLimit(
-          assignment, granted.min(watermarks.gateOf(site.spec())), TimedLsn.MAX, Lsn.MAX, ends);
+          assignment,
+          granted.min(watermarks.gateOf(site.spec())),
+          TimedLsn.MAX,
+          Lsn.MAX,
+          ends,
+          site.passesClosedTables());
     }
     Lsn base = site.inStepBase(copy);
     TimedLsn byArrival = new TimedLsn(gateHistory.limit(base), Long.MAX_VALUE);

@@ -215,6 +215,8 @@ public final class Controller {
       cluster.watermarks().vouchFor(vouched.madeAt());
     } else if (event instanceof Event.UnwaitedRestored restored) {
       cluster.site(restored.site()).restoreUnwaited(restored.lsn());
+    } else if (event instanceof Event.WaitingCeased ceased) {
+      cluster.site(ceased.site()).waitingCeased(step);
     } else if (event instanceof Event.RolesRecorded) {
       copyPublishers.values().forEach(publisher -> publisher.rolesRecorded(step));
     } else if (event instanceof Event.HoldLifted) {
@@ -228,6 +230,7 @@ public final class Controller {
 
   /** Heads come before copies: at the start of a term they have the most steps to take. */
   private void reviewAll(Step step) {
+    cluster.sites().forEach(site -> site.reviewWaiting(cluster.watermarks().areQueuesFull(), step));
     cluster.sites().forEach(site -> site.review(step));
     headPublishers.values().forEach(publisher -> publisher.review(step));
     builders.values().forEach(builder -> builder.review(step));

@@ -498,6 +498,7 @@ final class CopyState {
             case STALLED -> watchdog.isStalledFor(giveUp, nowNanos);
             case ABANDONED -> watchdog.isAbandoned();
             case PROMOTED -> sitePromoted;
+            case HAS_NO_PEERS -> site.publishesByCommit();
           };
       if (present) {
         symptoms.add(symptom);

@@ -29,6 +29,7 @@ public sealed interface Event
         Event.PauseConfirmed,
         Event.QueuesVouchedFor,
         Event.UnwaitedRestored,
+        Event.WaitingCeased,
         Event.RolesRecorded,
         Event.Resumed,
         Event.HoldLifted {
@@ -109,6 +110,9 @@ public sealed interface Event
 
   /** What {@link Action.StoreUnwaited} has stored in an earlier term, or the queues began with. */
   record UnwaitedRestored(String site, Lsn lsn) implements Event {}
+
+  /** No later term will take the site to have waited so far. See {@link Action.StoreUnwaited}. */
+  record WaitingCeased(String site) implements Event {}
 
   /** The source's roles may have changed. It comes before the watermarks of any later commit. */
   record RolesRecorded() implements Event {}

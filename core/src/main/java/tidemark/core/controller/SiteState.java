@@ -31,6 +31,17 @@ final class SiteState {
 
   private record Sample(long nanos, Lsn consistent) {}
 
+  /**
+   * A site of real tables cannot apply a resync without publishing it, nor free the queues without
+   * applying. So if they fill up, it ceases to wait for closed tables, until all are open again.
+   */
+  private enum Waiting {
+    AS_SET,
+    /** Later terms have to know first. */
+    CEASING,
+    CEASED
+  }
+
   private final ClusterSpec cluster;
   private final ClusterSpec.Site spec;
   private final List<CopyState> copies;
@@ -80,6 +91,9 @@ final class SiteState {
 
   /** What ZooKeeper has, or is about to have, of {@link #unwaited}. */
   private Lsn storedUnwaited = Lsn.MAX;
+
+  private Waiting waiting = Waiting.AS_SET;
+  private boolean hasCeasedToWait;
 
   private Lsn publishedAtMostAsReviewed = Lsn.MAX;
 
@@ -200,7 +214,40 @@ final class SiteState {
   }
 
   void restoreUnwaited(Lsn lsn) {
-    storedUnwaited = storedUnwaited.min(lsn);
+    storedUnwaited = hasCeasedToWait ? storedUnwaited : storedUnwaited.min(lsn);
+  }
+
+  void waitingCeased(Step step) {
+    waiting = Waiting.CEASED;
+    step.applyLimitsChanged();
+  }
+
+  /** See {@link AssignmentLimit#passesClosedTables}. */
+  boolean passesClosedTables() {
+    return waiting == Waiting.CEASED;
+  }
+
+  private boolean waits() {
+    return spec.waitsForClosedTables() && waiting == Waiting.AS_SET;
+  }
+
+  /** See {@link Waiting}. */
+  void reviewWaiting(boolean areQueuesFull, Step step) {
+    CopyState only = copies.get(0);
+    if (spec.publishesByCommit() && waits() && areQueuesFull) {
+      waiting = Waiting.CEASING;
+      hasCeasedToWait = true;
+      storedUnwaited = Lsn.MAX;
+      step.add(new Action.StoreUnwaited(name(), Lsn.MAX));
+    } else if (waiting == Waiting.CEASED
+        && !areQueuesFull
+        && only.phase() == CopyPhase.FOLLOWING
+        && recordedWhole(only.consistent()).covers(only.consistent())) {
+      // A batch may still pass a closed table under any limit that has been sent.
+      waiting = Waiting.AS_SET;
+      only.markAsked(highestProposed);
+      step.applyLimitsChanged();
+    }
   }
 
   void closed() {
@@ -247,9 +294,7 @@ final class SiteState {
    * Lsn#MAX} if no such LSN is known. The setting alone does not show that, since it may be new.
    */
   Lsn unwaited() {
-    return spec.waitsForClosedTables()
-        ? storedUnwaited.min(boundFromCopies(CopyState::unwaited))
-        : Lsn.MAX;
+    return waits() ? storedUnwaited.min(boundFromCopies(CopyState::unwaited)) : Lsn.MAX;
   }
 
   private Lsn boundFromCopies(Function<CopyState, Lsn> boundOf) {
@@ -285,9 +330,7 @@ final class SiteState {
 
   void review(Step step) {
     publishedAtMostAsReviewed = publishedAtMost();
-    if (spec.waitsForClosedTables()
-        && storedUnwaited.equals(Lsn.MAX)
-        && (hasHeads() ? wasOpen : revealedAll)) {
+    if (waits() && storedUnwaited.equals(Lsn.MAX) && (hasHeads() ? wasOpen : revealedAll)) {
       storedUnwaited = highestProposed;
       step.add(new Action.StoreUnwaited(name(), storedUnwaited));
     }
@@ -368,7 +411,7 @@ final class SiteState {
 
   /** What the site may publish once all its shards have applied this much. */
   TimedLsn publishable(TimedLsn applied) {
-    if (!spec.waitsForClosedTables()) {
+    if (!waits()) {
       return applied;
     }
     // Copies can disagree on whether a table was open in between, so one answer is not enough.
@@ -474,7 +517,7 @@ final class SiteState {
       WatermarkTracker watermarks,
       List<ClusterSnapshot.Copy> copySnapshots,
       ClusterSnapshot.Heads heads) {
-    TimedLsn frontier = spec.waitsForClosedTables() ? applied() : consistent;
+    TimedLsn frontier = waits() ? applied() : consistent;
     Catalog recorded = catalogs.at(frontier.lsn()).catalog();
     if (hasHeads() && open && !catalogs.isReportedAt(frontier.lsn())) {
       // The first sync's catalog stands in, and its closed tables may long be open.

@@ -40,7 +40,10 @@ public record CopyReport(
     /** {@link RecoveryPolicy#shouldAbandonAtCap} was true, and it has not moved since. */
     ABANDONED,
     /** Its site has been promoted, and wants no frames until it is emptied. */
-    PROMOTED
+    PROMOTED,
+
+    /** It has real tables, so no copy can be built from it, nor it from another. */
+    HAS_NO_PEERS
   }
 
   public boolean has(Symptom symptom) {

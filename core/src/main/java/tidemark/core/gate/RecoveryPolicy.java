@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Shard;
 
@@ -150,7 +151,7 @@ public final class RecoveryPolicy {
     Optional<CopyReport> peer = peerOf(copy);
     if (peer.isPresent()) {
       return Optional.of(new Rebuild(List.of(copy), peer));
-    } else if (byShard.get(copy.shard()).stream().anyMatch(RecoveryPolicy::maySoonBePeer)) {
+    } else if (possiblePeers(copy).anyMatch(RecoveryPolicy::maySoonBePeer)) {
       return Optional.empty();
     }
     return fromSource(copy);
@@ -223,8 +224,7 @@ public final class RecoveryPolicy {
     for (List<CopyReport> shard : otherShards(copy)) {
       shard.stream()
           .filter(other -> lack(other).isPresent() && peerOf(other).isEmpty())
-          .filter(
-              other -> byShard.get(other.shard()).stream().noneMatch(RecoveryPolicy::maySoonBePeer))
+          .filter(other -> possiblePeers(other).noneMatch(RecoveryPolicy::maySoonBePeer))
           .findFirst()
           .ifPresent(together::add);
     }
@@ -237,12 +237,20 @@ public final class RecoveryPolicy {
    */
   private Optional<CopyReport> peerOf(CopyReport copy) {
     boolean handover = lack(copy).equals(Optional.of(Lack.HANDOVER));
-    return byShard.get(copy.shard()).stream()
+    return possiblePeers(copy)
         .filter(other -> other.phase() == FOLLOWING && holdsQueues(other))
         .max(
             Comparator.comparing((CopyReport other) -> other.site().equals(copy.site()))
                 .thenComparing(CopyReport::consistent))
         .filter(best -> !handover || best.isAheadOf(copy));
+  }
+
+  private Stream<CopyReport> possiblePeers(CopyReport copy) {
+    return byShard.get(copy.shard()).stream()
+        .filter(
+            other ->
+                !copy.has(CopyReport.Symptom.HAS_NO_PEERS)
+                    && !other.has(CopyReport.Symptom.HAS_NO_PEERS));
   }
 
   private boolean awaitsLostShard(CopyReport copy) {

@@ -10,10 +10,10 @@ import tidemark.core.log.TimedLsn;
 /** What earlier batches have shown about the next ones. It outlives a rollback and its planner. */
 public final class BatchBounds {
   /**
-   * How long a batch stays open at the gate, waiting for a closed table to reopen. Meanwhile it
-   * holds its locks and keeps dead rows, and most resyncs are over by then.
+   * How long in all a batch stays idle at the gate, waiting for a closed table to reopen. Meanwhile
+   * it holds its locks and keeps dead rows, and most resyncs are over by then.
    */
-  public static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private static final long FIRST_REST_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(30).toNanos();
@@ -28,10 +28,11 @@ public final class BatchBounds {
 
   private OptionalLong atGateSinceNanos = OptionalLong.empty();
 
-  /** The last batch that gave up waiting: where the closure began, and how far it had come. */
+  private long waitedNanos;
+
+  /** Where the closure began that the last batch has given up on. */
   private Lsn heldFrom = Lsn.MAX;
 
-  private Lsn triedUpTo = Lsn.ZERO;
   private long restNanos;
   private long restUntilNanos;
 
@@ -58,6 +59,7 @@ public final class BatchBounds {
   void reached(Lsn consistent) {
     halvings = Math.max(0, halvings - 1);
     stops.headSet(consistent, true).clear();
+    waitedNanos = 0;
     atGateSinceNanos = OptionalLong.empty();
     if (consistent.covers(heldFrom)) {
       heldFrom = Lsn.MAX;
@@ -81,25 +83,31 @@ public final class BatchBounds {
    * The open batch has reached the gate, and cannot commit since a table is closed. Returns whether
    * to roll it back. The site then goes up to the closure, and tries again later.
    */
-  boolean givesUp(Lsn closedAt, Lsn gate, long nowNanos) {
+  boolean givesUp(Lsn closedAt, long nowNanos) {
     atGateSinceNanos = OptionalLong.of(atGateSinceNanos.orElse(nowNanos));
-    if (nowNanos - atGateSinceNanos.getAsLong() < PATIENCE.toNanos()) {
+    if (waitedNanos + nowNanos - atGateSinceNanos.getAsLong() < PATIENCE.toNanos()) {
       return false;
     }
     atGateSinceNanos = OptionalLong.empty();
     stops.add(before(closedAt));
     heldFrom = closedAt;
-    triedUpTo = gate;
+    waitedNanos = 0;
     restNanos = Math.min(LONGEST_REST_NANOS, Math.max(FIRST_REST_NANOS, 2 * restNanos));
     restUntilNanos = nowNanos + restNanos;
     return true;
   }
 
+  /** The open batch has more to write. */
+  void leftTheGate(long nowNanos) {
+    waitedNanos += nowNanos - atGateSinceNanos.orElse(nowNanos);
+    atGateSinceNanos = OptionalLong.empty();
+  }
+
   /** Whether it is too early for another batch across the closure that the last one gave up on. */
-  boolean isResting(Lsn consistent, Lsn gate, long nowNanos) {
+  boolean isResting(Lsn consistent, long nowNanos) {
     return !heldFrom.equals(Lsn.MAX)
         && consistent.covers(before(heldFrom))
-        && (triedUpTo.covers(gate) || nowNanos - restUntilNanos < 0);
+        && nowNanos - restUntilNanos < 0;
   }
 
   private static Lsn before(Lsn commit) {

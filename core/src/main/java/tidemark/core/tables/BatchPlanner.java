@@ -184,11 +184,14 @@ public final class BatchPlanner {
   public Optional<Job> next(AssignmentLimit limit, Stage stage, Spread spread, long nowNanos) {
     Invariant.check(pending.isEmpty(), "a job was planned past a schema change");
     if (target.isEmpty()) {
-      if (bounds.isResting(consistent.lsn(), limit.gate().lsn(), nowNanos)) {
+      if (!limit.passesClosedTables() && bounds.isResting(consistent.lsn(), nowNanos)) {
         return Optional.empty();
       }
       target = Optional.of(chooseTarget(limit));
       Lsn end = target.get().lsn();
+      if (!reached.lsn().covers(end)) {
+        bounds.leftTheGate(nowNanos);
+      }
       if (!isHeld() && end.bits() == consistent.lsn().bits() + 1) {
         stream = early.takeOver(end);
       }
@@ -274,6 +277,10 @@ public final class BatchPlanner {
 
   private Optional<Job> reachTarget(List<Job.Share> shares, AssignmentLimit limit, long nowNanos) {
     TimedLsn aim = target.orElseThrow();
+    if (stream.isPresent() && !stream.get().hasCommittedOnAllChannels()) {
+      early.restart(stream.get());
+      throw new StartOverException("rows were written early on a channel that has no part");
+    }
     target = Optional.empty();
     long micros = Math.max(reached.micros(), aim.micros());
     for (ChannelFeed feed : feeds) {
@@ -281,15 +288,22 @@ public final class BatchPlanner {
     }
     reached = new TimedLsn(reached.lsn().max(aim.lsn()), micros);
     Optional<Job.End> end = Optional.empty();
-    if (!isHeld()) {
+    if (!isHeld() || mayPassClosedTable(limit)) {
       end = endBatch(!shares.isEmpty());
-    } else if (reached.covers(limit.gate())
-        && bounds.givesUp(schema.heldFrom().get(), reached.lsn(), nowNanos)) {
+    } else if (reached.covers(limit.gate()) && bounds.givesUp(schema.heldFrom().get(), nowNanos)) {
       throw new StartOverException("a table stays closed");
     }
     Job job = new Job(shares, List.of(), end, stream);
     stream = end.isPresent() ? Optional.empty() : stream;
     return shares.isEmpty() && end.isEmpty() ? Optional.empty() : Optional.of(job);
+  }
+
+  /** A site that has not passed the closure yet first looks whether it ends below the gate. */
+  private boolean mayPassClosedTable(AssignmentLimit limit) {
+    return limit.passesClosedTables()
+        && (limit.gate().covers(reached) || consistent.covers(reached))
+        && (reached.covers(limit.gate())
+            || consistent.lsn().covers(schema.heldFrom().orElseThrow()));
   }
 
   /** Whether a closed table keeps the batch from ending here. */
@@ -306,7 +320,8 @@ public final class BatchPlanner {
     if (!hasShares && moved.isEmpty() && reached.equals(consistent)) {
       return Optional.empty();
     }
-    Job.End end = new Job.End(consistent, reached, moved);
+    Job.End end =
+        new Job.End(consistent, reached, moved, rules.waitsForClosedTables() && !isHeld());
     consistent = reached;
     barriersInBatch = 0;
     bounds.reached(consistent.lsn());
@@ -358,7 +373,7 @@ public final class BatchPlanner {
           stream
               .filter(
                   it -> it.name.stream() == number && it.commit.equals(target.orElseThrow().lsn()))
-              .map(it -> it.taken(channel))
+              .map(it -> it.commitOn(channel))
               .orElse(-1L);
       return stage.nextChunk(channel, number, Math.max(after, taken));
     }

@@ -63,7 +63,10 @@ final class ChannelFeed {
         return end.watermark();
       }
     }
-    return lacksFrames(tail) ? worker.received().watermark() : TimedLsn.MAX;
+    // A frame can hold a part above its own watermark, and fill the buffer with it.
+    return lacksFrames(tail)
+        ? worker.received().watermark().max(worker.nextCommit().orElse(TimedLsn.ZERO))
+        : TimedLsn.MAX;
   }
 
   /** Returns whether {@link #fold} has anything to look at under that limit. */

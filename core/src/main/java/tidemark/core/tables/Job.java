@@ -43,6 +43,8 @@ public record Job(
    *
    * @param from the consistent LSN that the replica must still have
    * @param moved the new progress of each channel that has taken anything from its queue
+   * @param hasWaited whether the site waits for closed tables, and none that it would wait for is
    */
-  public record End(TimedLsn from, TimedLsn to, Map<Integer, ChannelProgress> moved) {}
+  public record End(
+      TimedLsn from, TimedLsn to, Map<Integer, ChannelProgress> moved, boolean hasWaited) {}
 }

@@ -70,6 +70,7 @@ public final class OpenStream {
   final Name name;
   final Map<Integer, OnChannel> channels;
   private final Map<Integer, Long> takenAtCommit = new TreeMap<>();
+  private final Set<Integer> withPart = new HashSet<>();
   final Set<Integer> tables = new HashSet<>();
 
   /** How many earlier tries have been rolled back. */
@@ -110,9 +111,18 @@ public final class OpenStream {
     return channels.computeIfAbsent(channel, unused -> new OnChannel());
   }
 
-  /** The last chunk that was taken on the channel; -1 if none was. It is final once committing. */
-  long taken(int channel) {
+  /** The channel has come to its part of the commit. Returns the last chunk taken there, or -1. */
+  synchronized long commitOn(int channel) {
+    withPart.add(channel);
     return takenAtCommit.getOrDefault(channel, -1L);
+  }
+
+  /**
+   * False if rows were written on a channel that has no part in the commit. They have been rolled
+   * back then. The gate does not wait for that news, since it is no part.
+   */
+  synchronized boolean hasCommittedOnAllChannels() {
+    return withPart.containsAll(takenAtCommit.keySet());
   }
 
   void beginCommit() {

@@ -40,7 +40,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
 /** Carries out the turns of a {@link Scheduler} on one copy, as {@code ApplyConnection} does. */
-final class ApplyAssignment extends Node {
+final class ApplyAssignment extends Node implements ApplyNode.Running {
   private static final int ANSWER_TIMEOUT_MILLIS = 30;
   private static final int SHORT_LOCK_WAIT_MILLIS = 5;
   private static final int LONG_LOCK_WAIT_MILLIS = 100;
@@ -169,12 +169,19 @@ final class ApplyAssignment extends Node {
     every(WATCH_MILLIS, this::watch);
   }
 
-  boolean isFor(AssignmentLimit other) {
+  @Override
+  public void end() {
+    kill();
+  }
+
+  @Override
+  public boolean isFor(AssignmentLimit other) {
     return latest.assignment().copy().equals(other.assignment().copy())
         && latest.assignment().channels().equals(other.assignment().channels());
   }
 
-  void limit(AssignmentLimit limit) {
+  @Override
+  public void limit(AssignmentLimit limit, int term) {
     if (session == 0 || !limit.equals(latest)) {
       latest = limit;
       world.reachIf(
@@ -184,7 +191,8 @@ final class ApplyAssignment extends Node {
     }
   }
 
-  void pushed(Frame frame) {
+  @Override
+  public void pushed(Frame frame) {
     for (Channel own : channels) {
       if (own.id == frame.queue()) {
         own.frameCache.put(frame);
@@ -193,7 +201,8 @@ final class ApplyAssignment extends Node {
     }
   }
 
-  Optional<AssignmentProgress> progress() {
+  @Override
+  public Optional<AssignmentProgress> progress() {
     return reported;
   }
 

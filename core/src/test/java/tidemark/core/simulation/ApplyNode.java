@@ -2,6 +2,7 @@ package tidemark.core.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.log.Frame;
@@ -12,7 +13,21 @@ import tidemark.core.log.Frame;
 final class ApplyNode extends Node {
   private static final int ORPHANED_MILLIS = 5000;
 
-  private final List<ApplyAssignment> assignments = new ArrayList<>();
+  /** An assignment, in either layout. */
+  interface Running {
+    boolean isFor(AssignmentLimit other);
+
+    /** {@code term} is that of the gate which has sent it. */
+    void limit(AssignmentLimit limit, int term);
+
+    void pushed(Frame frame);
+
+    Optional<AssignmentProgress> progress();
+
+    void end();
+  }
+
+  private final List<Running> assignments = new ArrayList<>();
   private final GateClient gate = new GateClient(this, this::talk);
   private long toldAt = world.now();
 
@@ -22,7 +37,7 @@ final class ApplyNode extends Node {
         ORPHANED_MILLIS / 10,
         () -> {
           if (world.now() - toldAt > ORPHANED_MILLIS) {
-            take(List.of());
+            take(List.of(), 0);
           }
         });
     Site site = cluster.sites().get(host.site());
@@ -39,27 +54,32 @@ final class ApplyNode extends Node {
     return world.now() - toldAt < 500;
   }
 
-  void receive(List<AssignmentLimit> limits) {
+  void receive(List<AssignmentLimit> limits, int term) {
     toldAt = world.now();
-    take(limits);
+    take(limits, term);
   }
 
   void pushed(Frame frame) {
     assignments.forEach(each -> each.pushed(frame));
   }
 
-  private void take(List<AssignmentLimit> limits) {
-    for (ApplyAssignment old : assignments) {
+  private void take(List<AssignmentLimit> limits, int term) {
+    for (Running old : assignments) {
       if (limits.stream().noneMatch(old::isFor)) {
-        old.kill();
+        old.end();
       }
     }
-    assignments.removeIf(old -> !old.isAlive());
+    assignments.removeIf(old -> limits.stream().noneMatch(old::isFor));
     for (AssignmentLimit limit : limits) {
       if (assignments.stream().noneMatch(running -> running.isFor(limit))) {
-        assignments.add(new ApplyAssignment(this, limit, gate::changed));
+        assignments.add(
+            cluster.copy(limit.assignment().copy()).site.hasRealTables()
+                ? new BatchAssignment(this, limit, gate::changed)
+                : new ApplyAssignment(this, limit, gate::changed));
       }
-      assignments.stream().filter(each -> each.isFor(limit)).forEach(each -> each.limit(limit));
+      assignments.stream()
+          .filter(each -> each.isFor(limit))
+          .forEach(each -> each.limit(limit, term));
     }
   }
 

@@ -279,6 +279,9 @@ final class CaptureAttempt extends Node {
                   trimmedBytes(),
                   holdBefore(),
                   cluster.sabotage() == Sabotage.ANY_QUEUES_VOUCH ? Lsn.ZERO : floor);
+          world.reachIf(
+              report.throttle().equals(Optional.of(Capture.Throttle.QUEUES_FULL)),
+              Rare.FULL_QUEUES_REPORTED);
           link.atClient.send(() -> link.gate.watermarksReported(report));
         },
         () -> {});

@@ -6,7 +6,8 @@ import tidemark.core.schema.ClosureReason;
 /**
  * A table that has been closed refuses readers until its rows are right again; {@link Whole}
  * compares them. A site that waits for closed tables never shows an LSN at which one is closed,
- * other than a whole table whose resync was requested.
+ * other than a whole table whose resync was requested. A site of real tables may once its queues
+ * have been full.
  */
 final class ClosedTables implements Promise {
   @Override
@@ -33,6 +34,8 @@ final class ClosedTables implements Promise {
               Rare.WAITING_SITE_PASSED_REQUESTED_RESYNC);
       Violation.unless(
           !site.waitsAt(answer.lsn())
+              || (site.hasRealTables()
+                  && cluster.world().reached().contains(Rare.FULL_QUEUES_REPORTED))
               || catalog.closed().values().stream().allMatch(ClosedTables::canBeBroughtUpToDate),
           ClosedTables.class,
           () ->

@@ -65,7 +65,13 @@ final class ControllerSabotage {
     } else if (sabotage == Sabotage.SKEW_COUNTED_FROM_THE_SITE && site.number == 0) {
       limit = limit.max(gate.cluster.scenario().skew().limit(publishedOnHead));
     }
-    return new AssignmentLimit(right.assignment(), position, limit, right.base(), right.ends());
+    return new AssignmentLimit(
+        right.assignment(),
+        position,
+        limit,
+        right.base(),
+        right.ends(),
+        right.passesClosedTables());
   }
 
   /** Returns whether the action is not to be carried out. */

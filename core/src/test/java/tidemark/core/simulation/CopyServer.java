@@ -21,6 +21,7 @@ import tidemark.core.publish.PublishProposal;
 import tidemark.core.replan.CopyStanding;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
+import tidemark.core.tables.Job;
 
 /**
  * One copy of a shard, or a site's only server, after {@code install.sql} and {@code publish.sql}.
@@ -292,6 +293,47 @@ final class CopyServer extends Server {
       revision++;
     }
     return true;
+  }
+
+  /** A server with what is committed here, which nobody else knows of. */
+  CopyServer privateImage() {
+    CopyServer image = new CopyServer(cluster, host, site, shard);
+    image.disk.restore(disk.image());
+    image.disk.begin();
+    return image;
+  }
+
+  /** On real tables: {@code advance()}, {@code publish_batch()} and a synchronous commit. */
+  boolean commitBatch(OpenBatch batch, Job.End end, List<Step> steps, int term) {
+    boolean isFenced =
+        !consistent().lsn().equals(end.from().lsn())
+            || !steps.stream().allMatch(step -> holds(step.channel(), step.seen()));
+    boolean hasLaterGate = number(Column.TERM) > term;
+    world.reachIf(isFenced, Rare.ZOMBIE_LEADER_REFUSED);
+    world.reachIf(hasLaterGate, Rare.BATCH_OF_AN_EARLIER_GATE_REFUSED);
+    if ((isFenced && sabotage != Sabotage.NO_WORKER_FENCE) || hasLaterGate || !mayPublish()) {
+      return false;
+    }
+    disk.begin();
+    batch.addTo(this);
+    steps.forEach(step -> disk.put(progress, step.channel(), step.seen().after(step.next())));
+    disk.put(numbers, Column.TERM, Math.max(term, number(Column.TERM)));
+    disk.put(lsns, Column.DURABLE, end.to());
+    disk.put(lsns, Column.CONSISTENT, end.to());
+    if (!end.hasWaited()) {
+      disk.put(lsns, Column.UNWAITED, end.to());
+    }
+    if (sabotage != Sabotage.PUBLISH_BEFORE_SYNC) {
+      sync();
+    }
+    revision++;
+    return true;
+  }
+
+  /** {@code observe.sql}. */
+  TimedLsn observe(int term) {
+    require(isAttached() && number(Column.TERM) <= term, "a later gate or a rebuild has this copy");
+    return consistent();
   }
 
   /** {@code publish.sql}. Returns how far all channels are durably applied. */

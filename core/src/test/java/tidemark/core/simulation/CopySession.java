@@ -37,12 +37,15 @@ final class CopySession {
     if (action instanceof CopyAction.Connect) {
       gate.after(Math.min(500, 20 * failures * failures), this::connect);
     } else if (action instanceof CopyAction.Publish step) {
-      copy.proposed(step.proposal().to().lsn());
+      copy.proposed(copy.site.hasRealTables() ? Lsn.ZERO : step.proposal().to().lsn());
       call(() -> publish(step));
     } else if (action instanceof CopyAction.Reveal step) {
       call(
           () ->
-              List.of(new CopyEvent.Revealed(name, copy.reveal(step.lsn(), gate.term().number()))));
+              copy.site.hasRealTables()
+                  ? withCatalogs(new CopyEvent.Revealed(name, copy.observe(gate.term().number())))
+                  : List.of(
+                      new CopyEvent.Revealed(name, copy.reveal(step.lsn(), gate.term().number()))));
     } else if (action instanceof CopyAction.Fence step) {
       call(() -> List.of(new CopyEvent.Fenced(name, copy.fence(step.epoch()), name)));
     } else if (action instanceof CopyAction.MarkCurrent step) {
@@ -113,7 +116,10 @@ final class CopySession {
         step.reveal()
             && (copy.stage().catalogAt(step.proposal().to().lsn()).number() == catalogNumber
                 || gate.cluster.sabotage() == Sabotage.REVEALS_ANY_CATALOG);
-    TimedLsn consistent = copy.publish(step.proposal(), gate.term().number(), reveal);
+    TimedLsn consistent =
+        copy.site.hasRealTables()
+            ? copy.observe(gate.term().number())
+            : copy.publish(step.proposal(), gate.term().number(), reveal);
     return withCatalogs(
         new CopyEvent.Published(
             name,

@@ -85,7 +85,7 @@ final class GateNode extends Node {
               .unwaited
               .map(all -> all.getOrDefault(site.name, Lsn.MAX))
               .orElse(queues.madeAt());
-      if (site.waitsForClosedTables()) {
+      if (site.waitsForClosedTables() && !site.hasCeasedToWaitSince(stored)) {
         kept.put(site.name, stored);
         boolean trusts = cluster.sabotage() == Sabotage.SETTING_PROVES_THE_WAIT;
         inbox.add(new Event.UnwaitedRestored(site.name, trusts ? Lsn.ZERO : stored));
@@ -102,10 +102,20 @@ final class GateNode extends Node {
           zooKeeper.gate.confirm(term());
           Map<String, Lsn> next = new HashMap<>(zooKeeper.unwaited.orElseThrow());
           next.put(store.site(), store.lsn());
+          if (store.lsn().equals(Lsn.MAX)) {
+            cluster
+                .sites()
+                .forEach(site -> site.noteEndOfWaiting(new Lsn(cluster.history().end())));
+          }
           zooKeeper.unwaited = Optional.of(next);
           return true;
         },
-        unused -> world.reach(Rare.WAITING_RECORDED),
+        unused -> {
+          world.reach(Rare.WAITING_RECORDED);
+          if (store.lsn().equals(Lsn.MAX)) {
+            post(new Event.WaitingCeased(store.site()));
+          }
+        },
         () -> after(RETRY_MILLIS, () -> storeUnwaited(store)));
   }
 
@@ -144,7 +154,13 @@ final class GateNode extends Node {
         () -> {
           Optional<List<AssignmentLimit>> limits =
               controller.applyLimits(number).map(sabotage::distort);
-          link.atGate.send(() -> limits.ifPresent(node::receive));
+          for (AssignmentLimit limit : limits.orElse(List.of())) {
+            CopyServer copy = cluster.copy(limit.assignment().copy());
+            if (copy.site.hasRealTables()) {
+              copy.proposed(limit.gate().lsn());
+            }
+          }
+          link.atGate.send(() -> limits.ifPresent(all -> node.receive(all, term().number())));
         },
         () -> {
           applyLinks.remove(link.atGate);

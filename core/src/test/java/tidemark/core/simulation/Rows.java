@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import tidemark.core.apply.StagedChanges;
 import tidemark.core.apply.TableWrites;
 import tidemark.core.cutoff.KeptLsns;
 import tidemark.core.log.Lsn;
@@ -50,6 +52,49 @@ final class Rows {
       DurableOnce.require(!current.containsKey(next.row()), next.row(), "is inserted twice");
       disk.put(current, next.row(), next);
     }
+  }
+
+  /** On real tables, which keep no versions: every reader sees a row once it is committed. */
+  void writeInPlace(TableWrites writes) {
+    int table = writes.table().id();
+    for (TableWrites.Version version : writes.deleted()) {
+      set(stored(RowId.of(table, version.row())).row(), Optional.empty());
+    }
+    for (TableWrites.Version version : writes.updated()) {
+      Version old = stored(RowId.of(table, version.row()));
+      set(old.row(), Optional.of(valuesOf(version.row(), old::values)));
+    }
+    writes.inserted().forEach(version -> insert(table, version.row(), Optional.empty()));
+  }
+
+  void move(StagedChanges.Move move) {
+    world.reach(Rare.ROW_MOVED_IN_PLACE);
+    Version old = stored(RowId.of(move.table(), move.oldKey()));
+    set(old.row(), Optional.empty());
+    insert(move.table(), move.row(), Optional.of(old.values()));
+  }
+
+  private void insert(int table, Tuple tuple, Optional<Values> moved) {
+    RowId row = RowId.of(table, tuple);
+    DurableOnce.require(!current.containsKey(row), row, "is inserted twice");
+    set(row, Optional.of(valuesOf(tuple, moved::orElseThrow)));
+  }
+
+  Optional<Values> find(RowId row) {
+    return Optional.ofNullable(current.get(row)).map(Version::values);
+  }
+
+  /** Empty values delete the row, if there is one. */
+  void set(RowId row, Optional<Values> values) {
+    if (values.isPresent()) {
+      disk.put(current, row, new Version(row, values.get(), Lsn.ZERO, Lsn.MAX));
+    } else if (current.containsKey(row)) {
+      disk.remove(current, row);
+    }
+  }
+
+  static Values valuesOf(Tuple tuple, Supplier<Values> old) {
+    return new Values(tuple.text(1), tuple.isUnchangedToast(2) ? old.get().large() : tuple.text(2));
   }
 
   void truncate(int table, Lsn commit) {
@@ -135,7 +180,6 @@ final class Rows {
     Tuple tuple = version.row();
     RowId row = RowId.of(table, tuple);
     world.reachIf(tuple.isUnchangedToast(2), Rare.KEPT_COLUMN_FILLED);
-    String large = tuple.isUnchangedToast(2) ? stored(row).values().large() : tuple.text(2);
-    return new Version(row, new Values(tuple.text(1), large), version.from(), to);
+    return new Version(row, valuesOf(tuple, () -> stored(row).values()), version.from(), to);
   }
 }

@@ -104,5 +104,11 @@ enum Sabotage {
   /** A gate reads capture's epoch from a ZooKeeper server that has missed the last change. */
   STALE_ZOOKEEPER_READS,
   /** The event trigger writes its messages as if for the whole transaction. */
-  MESSAGES_NAME_NO_SAVEPOINT
+  MESSAGES_NAME_NO_SAVEPOINT,
+
+  /** On real tables, a site that waits for closed tables ends a batch where one is closed. */
+  BATCH_ENDS_AT_A_CLOSED_TABLE,
+
+  /** A large transaction's leader keeps rows that the rollback of a savepoint has undone. */
+  EARLY_ROWS_OUTLIVE_A_ROLLBACK
 }

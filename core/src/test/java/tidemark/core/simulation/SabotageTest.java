@@ -23,6 +23,15 @@ class SabotageTest {
 
   static List<Arguments> sabotage() {
     return List.of(
+        arguments(Sabotage.NO_GATE, DurableOnce.class, Scenario.Kind.TABLES),
+        arguments(Sabotage.NO_WORKER_FENCE, DurableOnce.class, Scenario.Kind.TABLES),
+        arguments(Sabotage.PUBLISH_BEFORE_SYNC, Forward.class, Scenario.Kind.TABLES),
+        arguments(Sabotage.BATCH_ENDS_AT_A_CLOSED_TABLE, ClosedTables.class, Scenario.Kind.TABLES),
+        arguments(Sabotage.EARLY_ROWS_OUTLIVE_A_ROLLBACK, Whole.class, Scenario.Kind.TABLES),
+        arguments(
+            Sabotage.SERVES_AFTER_ANY_RESTART,
+            ReadsNeverGoBack.class,
+            Scenario.Kind.CLUSTER_TABLES),
         arguments(Sabotage.NO_GATE, Waits.class, PIPELINE),
         arguments(Sabotage.SCHEMA_CHANGE_NOT_AWAITED, CatchesUp.class, PIPELINE),
         arguments(Sabotage.COMMIT_BEFORE_THE_GATE, Waits.class, PIPELINE),

@@ -84,7 +84,13 @@ record Scenario(
     /** As {@link #CUTOFFS}, and the channels are planned anew again and again. */
     REPLANS,
     /** The same for {@link #CLUSTER}. */
-    CLUSTER_REPLANS;
+    CLUSTER_REPLANS,
+
+    /** A run of {@link #PIPELINE}, {@link #SAVEPOINTS} or {@link #KEY_WAITS} on real tables. */
+    TABLES,
+
+    /** The same for {@link #CLUSTER}, {@link #RESTORES} and {@link #REQUESTS}. */
+    CLUSTER_TABLES;
 
     boolean replans() {
       return this == REPLANS || this == CLUSTER_REPLANS;
@@ -109,11 +115,31 @@ record Scenario(
   }
 
   /** Without heads, a site is one server. */
-  record SiteLayout(int shards, int copies, int heads, boolean waitsForClosedTables) {}
+  record SiteLayout(
+      int shards, int copies, int heads, boolean waitsForClosedTables, boolean hasRealTables) {
+    SiteLayout(int shards, int copies, int heads, boolean waitsForClosedTables) {
+      this(shards, copies, heads, waitsForClosedTables, false);
+    }
+  }
 
   static Scenario draw(World world, Kind kind) {
     if (kind == Kind.KEY_WAITS) {
       return drawKeyWaits(world);
+    } else if (kind == Kind.TABLES) {
+      return draw(
+              world,
+              world.oneOf(
+                  List.of(
+                      Kind.PIPELINE,
+                      Kind.PIPELINE,
+                      Kind.PIPELINE,
+                      Kind.SAVEPOINTS,
+                      Kind.KEY_WAITS)))
+          .onRealTables(world);
+    } else if (kind == Kind.CLUSTER_TABLES) {
+      return draw(
+              world, world.oneOf(List.of(Kind.CLUSTER, Kind.CLUSTER, Kind.RESTORES, Kind.REQUESTS)))
+          .onRealTables(world);
     }
     boolean cluster = kind.isCluster();
     boolean restores = kind.restores();
@@ -180,8 +206,8 @@ record Scenario(
    */
   private static Duration drawGiveUp(World world, Kind kind) {
     return switch (kind) {
-      case PIPELINE, SAVEPOINTS, SPARES, CUTOFFS, KEY_WAITS, REPLANS -> NEVER;
-      case CLUSTER, CLUSTER_CUTOFFS, CLUSTER_REPLANS ->
+      case PIPELINE, TABLES, SAVEPOINTS, SPARES, CUTOFFS, KEY_WAITS, REPLANS -> NEVER;
+      case CLUSTER, CLUSTER_TABLES, CLUSTER_CUTOFFS, CLUSTER_REPLANS ->
           world.percent(60) ? Duration.ofSeconds(world.oneOf(1, 3)) : NEVER;
       case RESTORES, REQUESTS, SOME_DISKS, REBUILDS -> Duration.ofSeconds(world.oneOf(1, 3, 20));
     };
@@ -238,6 +264,30 @@ record Scenario(
                 .map(it -> world.between(0, rows - 1) * shards + it % shards)
                 .toList());
     return new RoutingPlan(Lsn.ZERO, rows * shards, shards, slices);
+  }
+
+  /** The same settings, with one site of real tables. */
+  private Scenario onRealTables(World world) {
+    return new Scenario(
+        kind,
+        plan,
+        List.of(new SiteLayout(1, 1, 0, world.percent(40), true)),
+        candidates,
+        applyNodesPerSite,
+        applyNodesNameSites,
+        capture,
+        switchesManifests,
+        redundantQueues,
+        skew,
+        batchBytes,
+        giveUp,
+        rowRetention,
+        lossPercent,
+        slowPercent,
+        records,
+        ddlPercent,
+        faultMillis,
+        hugeValues);
   }
 
   int channels() {

@@ -41,6 +41,8 @@ class SimulationTest {
       case REPLANS -> 1000;
       case CLUSTER_REPLANS -> 300;
       case CLUSTER_CUTOFFS -> 100;
+      case TABLES -> 3000;
+      case CLUSTER_TABLES -> 600;
     };
   }
 

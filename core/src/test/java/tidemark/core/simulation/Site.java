@@ -25,6 +25,8 @@ final class Site {
   /** Where the WAL ended when the site was set to wait for closed tables; empty if it does not. */
   private Optional<Lsn> waitsSince;
 
+  private Optional<Lsn> waitedUntil = Optional.empty();
+
   Site(Cluster cluster, int number, Scenario.SiteLayout layout) {
     this.number = number;
     this.layout = layout;
@@ -62,6 +64,10 @@ final class Site {
     return isOneServer() ? copies.get(0) : heads.get(0);
   }
 
+  boolean hasRealTables() {
+    return layout.hasRealTables();
+  }
+
   boolean isOneServer() {
     return layout.heads() == 0;
   }
@@ -73,6 +79,15 @@ final class Site {
   /** Whether it may publish this LSN only if no table is closed there. */
   boolean waitsAt(Lsn lsn) {
     return waitsSince.filter(since -> !since.covers(lsn)).isPresent();
+  }
+
+  /** As the source's note of that, which no disk of the replicator's takes back. */
+  void noteEndOfWaiting(Lsn endOfWal) {
+    waitedUntil = Optional.of(endOfWal);
+  }
+
+  boolean hasCeasedToWaitSince(Lsn since) {
+    return waitedUntil.filter(until -> until.covers(since)).isPresent();
   }
 
   void switchWaiting(Lsn now) {
@@ -126,7 +141,8 @@ final class Site {
         copies.stream()
             .map(copy -> new ClusterSpec.Copy(copy.host.name(), copy.shard, copy.host.name()))
             .toList(),
-        waitsForClosedTables());
+        waitsForClosedTables(),
+        hasRealTables());
   }
 
   @Override

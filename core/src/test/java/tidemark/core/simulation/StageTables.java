@@ -198,9 +198,7 @@ final class StageTables implements StagedChanges {
             .forEach(id -> disk.remove(chunks, id));
       }
     } else if (step instanceof Defer defer) {
-      world.reach(Rare.CHANGE_DEFERRED);
-      ChunkId id = new ChunkId(defer.channel(), defer.stream(), world.nextId());
-      disk.put(chunks, id, new Staged(id.number(), Integer.MAX_VALUE, defer.encoded()));
+      defer(defer, world.nextId());
     } else if (step instanceof Arrive arrive) {
       disk.put(arrivals, arrive.channel(), arrive);
     } else if (step instanceof MakeSchemaChange schemaChangeStep) {
@@ -217,6 +215,22 @@ final class StageTables implements StagedChanges {
       Handed handed = new Handed(row.with(rows.stored(row).values()), over.commit().lsn());
       disk.put(handovers, over.handover(), handed);
     }
+  }
+
+  /** A step that is made twice, in a private image and at the commit, needs one number for both. */
+  void deferAtTheEnd(Defer defer) {
+    long last =
+        find(id -> id.channel() == defer.channel() && id.stream() == defer.stream()).stream()
+            .mapToLong(ChunkId::number)
+            .max()
+            .orElse(0);
+    defer(defer, last + 1);
+  }
+
+  private void defer(Defer defer, long number) {
+    world.reach(Rare.CHANGE_DEFERRED);
+    ChunkId id = new ChunkId(defer.channel(), defer.stream(), number);
+    disk.put(chunks, id, new Staged(number, Integer.MAX_VALUE, defer.encoded()));
   }
 
   /** The barriers that the step would release as a group, if it were made now. */
@@ -262,7 +276,7 @@ final class StageTables implements StagedChanges {
     return (SchemaChange) schema.read(barrier.encodedChange());
   }
 
-  private void migrate(Barrier barrier) {
+  void migrate(Barrier barrier) {
     SchemaChange change = changeAt(barrier);
     if (change instanceof SchemaChange.Cutoff cutoff) {
       cutoffs.accept(cutoff, barrier.commit());

@@ -141,6 +141,10 @@ public final class BatchLoop {
       if (next.isEmpty()) {
         reportWritten(planner.reached());
         wanted.await(IDLE_NANOS);
+        if (preparer.hasFailedRead() && writer.hasBeenReplaced()) {
+          throw new SQLException(
+              "another node has had these channels, whose frames are gone", "57P01");
+        }
         continue;
       }
       PreparedJob job = next.get();

@@ -87,6 +87,12 @@ final class BatchWriter {
         channels, consistent, publishedFromQueues.apply(consistent), committed);
   }
 
+  /** Whether the positions are no longer ours. Only a commit would show that otherwise. */
+  boolean hasBeenReplaced() throws SQLException {
+    return leader.session().number("SELECT sum(commits) FROM tidemark_data.channel")
+        != positions.stream().mapToLong(ChannelPosition::commits).sum();
+  }
+
   /** See {@link BatchPlanner.Stage}. It waits while a job is being written. */
   synchronized Optional<StagedChanges.Staged> nextChunk(int channel, long stream, long after) {
     return leader.nextChunk(channel, stream, after);

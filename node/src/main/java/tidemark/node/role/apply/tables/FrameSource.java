@@ -103,6 +103,11 @@ public final class FrameSource {
     }
   }
 
+  /** Whether the last read has failed, and no frame has come since. */
+  boolean hasFailed() {
+    return failure.isPresent();
+  }
+
   /** Why the channel gets no frames, if it does not. Any thread may ask. */
   Optional<ChannelProblem> problem() {
     return failure

@@ -89,6 +89,10 @@ final class JobPreparer {
     return lacksFrames;
   }
 
+  boolean hasFailedRead() {
+    return sources.stream().anyMatch(FrameSource::hasFailed);
+  }
+
   Work workOn(BatchPlanner planner, Supplier<Grant> latest, BatchPlanner.Stage stage) {
     return new Work(planner, latest, stage);
   }

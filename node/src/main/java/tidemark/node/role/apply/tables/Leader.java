@@ -145,7 +145,7 @@ final class Leader {
         end.to().lsn().bits(),
         end.to().micros(),
         gateTerm,
-        String.valueOf(destination.waitsForClosedTables()));
+        String.valueOf(end.hasWaited()));
   }
 
   /** For a leader that has had a shorter timeout while it wrote ahead of its commit. */

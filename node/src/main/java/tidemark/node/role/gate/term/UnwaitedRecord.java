@@ -116,8 +116,15 @@ public final class UnwaitedRecord {
         () -> {
           while (true) {
             Action.StoreUnwaited store = term.controller().take(Action.StoreUnwaited.class, "");
-            bySite.put(store.site(), store.lsn());
-            retry.run(unused -> write());
+            if (store.lsn().equals(Lsn.MAX)) {
+              bySite.remove(store.site());
+              retry.run(unused -> noteEndOfWaiting());
+              retry.run(unused -> write());
+              term.controller().post(new Event.WaitingCeased(store.site()));
+            } else {
+              bySite.put(store.site(), store.lsn());
+              retry.run(unused -> write());
+            }
           }
         });
   }

@@ -1,0 +1,127 @@
+package tidemark.core.simulation;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.TableWrites;
+import tidemark.core.log.Lsn;
+import tidemark.core.tables.Job;
+import tidemark.core.tables.SiteSchema;
+
+/**
+ * A leader's transaction on a site of real tables. Its jobs go to a private image of the server,
+ * from which it can read, and at its commit to the server itself.
+ */
+final class OpenBatch {
+  private final CopyServer image;
+  private final Optional<RowsWrittenEarly> early;
+  private final List<Job> jobs = new ArrayList<>();
+  private final Set<RowId> locked = new HashSet<>();
+
+  /** {@code early} is what the transaction has written before it became a batch. */
+  OpenBatch(CopyServer copy, Optional<RowsWrittenEarly> early) {
+    this.early = early;
+    image = copy.privateImage();
+    early.ifPresent(rows -> rows.addTo(image.rows()));
+  }
+
+  static SiteSchema schemaOf(CopyServer copy) {
+    return new SiteSchema(copy.stage().catalogAt(Lsn.MAX).catalog(), List.of());
+  }
+
+  /** The stored rows that a job touches, each as often as it does. */
+  static Stream<RowId> rowsOf(Job job) {
+    List<RowId> rows = new ArrayList<>();
+    for (Job.Share share : job.shares()) {
+      for (TableWrites writes : share.changes().writes()) {
+        Stream.of(writes.deleted(), writes.updated(), writes.inserted())
+            .flatMap(List::stream)
+            .forEach(version -> rows.add(RowId.of(writes.table().id(), version.row())));
+      }
+      for (StagedChanges.Step step : share.changes().steps()) {
+        if (step instanceof StagedChanges.Move move) {
+          rows.add(RowId.of(move.table(), move.oldKey()));
+          rows.add(RowId.of(move.table(), move.row()));
+        }
+      }
+    }
+    return rows.stream();
+  }
+
+  static String describe(Job job) {
+    List<String> steps =
+        job.shares().stream()
+            .map(
+                share ->
+                    share.channel()
+                        + ":"
+                        + share.changes().steps().stream()
+                            .map(step -> step.getClass().getSimpleName())
+                            .toList())
+            .toList();
+    return "%s %s, %d barriers, to %s, on %s"
+        .formatted(
+            rowsOf(job).toList(),
+            steps,
+            job.barriers().size(),
+            job.end().map(Job.End::to),
+            job.stream());
+  }
+
+  StageTables stage() {
+    return image.stage();
+  }
+
+  SiteSchema schema() {
+    return schemaOf(image);
+  }
+
+  boolean hasLocked(RowId row) {
+    return locked.contains(row);
+  }
+
+  void write(Job job) {
+    // The extension's workers write a job side by side, so it may not have a row twice.
+    Set<RowId> once = new HashSet<>();
+    rowsOf(job).forEach(row -> DurableOnce.require(once.add(row), row, "is in one job twice"));
+    locked.addAll(once);
+    jobs.add(job);
+    write(job, image);
+  }
+
+  /** Makes the whole transaction. */
+  void addTo(CopyServer copy) {
+    copy.world.reachIf(early.isPresent(), Rare.COMMITTED_ON_AN_EARLY_LEADER);
+    copy.world.reachIf(jobs.size() > 1, Rare.BATCH_OF_SEVERAL_JOBS);
+    early.ifPresent(rows -> rows.addTo(copy.rows()));
+    jobs.forEach(job -> write(job, copy));
+  }
+
+  private static void write(Job job, CopyServer server) {
+    for (Job.Share share : job.shares()) {
+      share.changes().writes().forEach(server.rows()::writeInPlace);
+      for (StagedChanges.Step step : share.changes().steps()) {
+        if (step instanceof StagedChanges.Move move) {
+          server.rows().move(move);
+        } else if (step instanceof StagedChanges.Defer defer) {
+          // Only a promotion would read the missed changes, which this layout does not keep.
+          if (defer.stream() > StagedChanges.missedStream(0)) {
+            server.stage().deferAtTheEnd(defer);
+          }
+        } else if (!(step instanceof StagedChanges.HandOver
+            || step instanceof StagedChanges.LoseHandover
+            || step instanceof StagedChanges.Arrive)) {
+          server.stage().make(step);
+        }
+      }
+    }
+    job.barriers().forEach(server.stage()::migrate);
+    if (job.end().isPresent()) {
+      job.stream().ifPresent(stream -> stream.discardTaken().forEach(server.stage()::make));
+    }
+  }
+}
