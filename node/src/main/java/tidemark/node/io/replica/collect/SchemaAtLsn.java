@@ -7,6 +7,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.KnownDefinitions;
 import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -39,26 +40,44 @@ public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl
 
   /** For the collector, before it passes the cut-offs up to this LSN. */
   static void storeUpTo(Session copy, Lsn horizon) throws SQLException {
-    List<Lsn> due =
-        copy.list(
-            "SELECT DISTINCT lsn FROM tidemark_data.cutoff, tidemark_data.shard"
-                + " WHERE schema IS NULL AND expires_at IS NOT NULL AND lsn BETWEEN collected AND ? AND ended > ?",
-            row -> new Lsn(row.getLong(1)),
-            horizon.bits(),
-            horizon.bits());
-    for (Lsn lsn : due) {
+    for (Lsn lsn : lackingUpTo(copy, horizon)) {
       Optional<SchemaAtLsn> schema = derive(copy, lsn);
       if (schema.isPresent()) {
-        copy.call(
-            "UPDATE tidemark_data.cutoff SET schema = ? WHERE lsn = ?",
-            Json.write(schema.get()),
-            lsn.bits());
+        copy.execute(schema.get().storingAt(lsn));
       }
     }
   }
 
+  /** The cut-offs that last beyond this LSN, and whose schema only the copy's history has so far. */
+  public static List<Lsn> lackingUpTo(Session copy, Lsn last) throws SQLException {
+    return copy.list(
+        "SELECT DISTINCT lsn FROM tidemark_data.cutoff, tidemark_data.shard"
+            + " WHERE schema IS NULL AND expires_at IS NOT NULL AND lsn BETWEEN collected AND ? AND ended > ?",
+        row -> new Lsn(row.getLong(1)),
+        last.bits(),
+        last.bits());
+  }
+
+  /**
+   * For an LSN at or below a barrier that the copy has passed. It then has all schema changes up to
+   * there, even if it has not published them.
+   */
+  public static Optional<SchemaAtLsn> belowBarrier(Session copy, Lsn lsn) throws SQLException {
+    return withDefinitions(copy, lsn, appliedCatalog(copy, lsn));
+  }
+
+  /** The statement that keeps this for the cut-offs at that LSN. */
+  public String storingAt(Lsn lsn) {
+    return "UPDATE tidemark_data.cutoff SET schema = %s WHERE lsn = %d"
+        .formatted(Sql.literal(Json.write(this)), lsn.bits());
+  }
+
   private static Optional<SchemaAtLsn> derive(Session copy, Lsn lsn) throws SQLException {
-    Optional<Catalog> catalog = deriveCatalog(copy, lsn);
+    return withDefinitions(copy, lsn, deriveCatalog(copy, lsn));
+  }
+
+  private static Optional<SchemaAtLsn> withDefinitions(
+      Session copy, Lsn lsn, Optional<Catalog> catalog) throws SQLException {
     if (catalog.isEmpty()) {
       return Optional.empty();
     }
@@ -70,10 +89,13 @@ public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl
   }
 
   private static Optional<Catalog> deriveCatalog(Session copy, Lsn lsn) throws SQLException {
-    if (!copy.queryBoolean(
-        "SELECT lsn >= ? FROM tidemark.consistent ORDER BY writer DESC LIMIT 1", lsn.bits())) {
-      return Optional.empty();
-    }
+    boolean isPublished =
+        copy.queryBoolean(
+            "SELECT lsn >= ? FROM tidemark.consistent ORDER BY writer DESC LIMIT 1", lsn.bits());
+    return isPublished ? appliedCatalog(copy, lsn) : Optional.empty();
+  }
+
+  private static Optional<Catalog> appliedCatalog(Session copy, Lsn lsn) throws SQLException {
     CatalogVersions.Entry entry = new CatalogVersions(copy).at(lsn);
     return lsn.covers(entry.since()) ? Optional.of(entry.source()) : Optional.empty();
   }

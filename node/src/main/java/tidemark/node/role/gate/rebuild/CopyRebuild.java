@@ -193,6 +193,7 @@ final class CopyRebuild {
         }
         // In a scope of its own, so that a failure there leaves time to find its cause.
         meter.copy(scope.own(new Scope()), connections, loads);
+        snapshot.giveSchemasOfCutoffs(loader);
         attachment = snapshot.release();
       } catch (SQLException | IOException e) {
         if (!snapshot.wasTerminated()) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,6 +28,7 @@ import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.collect.SchemaAtLsn;
 import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.follow.EarlyGrants;
@@ -181,6 +183,16 @@ final class PeerSnapshot {
   /** The definitions' owners and policies go by the source's roles. */
   void giveRoles(CopyLoader loader) throws SQLException {
     loader.execute(new StoredDefinitions(holder).roles().storing());
+  }
+
+  /** Once all pieces are copied. The target's collector starts above the peer's last schema change. */
+  void giveSchemasOfCutoffs(CopyLoader loader) throws SQLException {
+    for (Lsn cutoff : SchemaAtLsn.lackingUpTo(holder, catalogVersion.since())) {
+      Optional<SchemaAtLsn> schema = SchemaAtLsn.belowBarrier(holder, cutoff);
+      if (schema.isPresent()) {
+        loader.execute(schema.get().storingAt(cutoff));
+      }
+    }
   }
 
   /** Gives the target storage for the last whole rows of the closed tables, and lists those. */
