@@ -24,6 +24,6 @@ Capture remembers nothing, so this also covers what happened while it was down.
 
 **Cost.** The former owner gets 40001 for up to 6 s. On a site that lags or is paused it gets that early, and so does a role that gives its oldest table away by `ALTER TABLE`.
 Each look after DDL joins `pg_class`, `pg_type` and `pg_depend` once more, and a rename or a change of a schema writes the roles to ZooKeeper. None of that was measured.
-The ranges are the 500 latest. A role that owned only views and routines is not refused: those go on with its own rights until the reading.
+The ranges are the 500 latest. Views and routines [came later](a-reassigned-view-showed-its-former-owners-rows.md).
 
 **Test.** `ChangedRolesTest.aFormerOwnerReadsNoLaterCommit` and the three after it, also on a head.

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.it.fixture.Logins;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.OwnRoles;
@@ -119,6 +121,33 @@ class ChangedRolesTest {
     }
   }
 
+  /**
+   * A transaction that has all its locks and plans does not learn that its cached privileges are
+   * stale. Any statement is in that state for a moment, as a REVOKE is published.
+   */
+  @Test
+  void aStatementThatHasMissedARevokeReadsNoLaterCommit() throws SQLException {
+    createRole("temp_worker", "");
+    bank.migrate(GRANTED.formatted("payroll", "temp_worker"));
+    bank.migrate(GRANTED.formatted("canteen", "temp_worker"));
+    bank.await("temp_worker", "TABLE payroll UNION TABLE canteen", "1");
+    try (Connection revoked = Logins.connect("temp_worker", bank.replica());
+        Connection bystander = Logins.connect("temp_worker", bank.replica())) {
+      String warmUp = "BEGIN ISOLATION LEVEL READ COMMITTED; PREPARE latest AS SELECT max(id) FROM %s" + "; EXECUTE latest".repeat(8);
+      assertThat(Logins.answer(revoked, warmUp.formatted("payroll"))).startsWith("1,");
+      assertThat(Logins.answer(bystander, warmUp.formatted("canteen"))).startsWith("1,");
+
+      bank.migrate("REVOKE SELECT ON payroll FROM temp_worker");
+      bank.migrate("INSERT INTO payroll VALUES (2); INSERT INTO canteen VALUES (2)");
+
+      assertThat(Logins.answer(revoked, "EXECUTE latest")).isIn(DENIED, "40001");
+      if (bank.site().heads().isEmpty()) {
+        // A head keeps its snapshots on the shards, and so refuses every such transaction.
+        assertThat(Logins.answer(bystander, "EXECUTE latest")).isEqualTo("2");
+      }
+    }
+  }
+
   @Test
   void aFormerOwnerReadsNoLaterCommit() throws SQLException {
     createRole("olga", "");
@@ -143,6 +172,43 @@ class ChangedRolesTest {
 
     bank.await("olga", "SELECT max(l.id) || ' ' || max(d.id) FROM mortgages l, drafts d", "1 2");
     assertThat(bank.as("successor", "SELECT max(id) FROM mortgages")).isEqualTo("3");
+  }
+
+  /** Each role owns that one object. The policy shows the former all rows, and the heir one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          north | NOSUPERUSER | VIEW north_report     | AS TABLE north_loans
+          south | NOSUPERUSER | FUNCTION south_report() | RETURNS SETOF south_loans LANGUAGE sql SECURITY DEFINER AS 'TABLE south_loans'
+          west  | SUPERUSER   | FUNCTION west_report()  | RETURNS SETOF west_loans LANGUAGE sql SECURITY DEFINER AS 'TABLE west_loans'
+          """)
+  void whatHasChangedHandsShowsOthersNoLaterCommitWithItsFormerOwnersRights(
+      String former, String attribute, String object, String definition) throws SQLException {
+    String loans = former + "_loans";
+    String report = "SELECT max(id) FROM " + object.split(" ")[1];
+    createRole(former, attribute);
+    createRole(former + "_heir", "");
+    createRole(former + "_analyst", "");
+    bank.migrate(
+        LIMITED.formatted(loans)
+            + "; CREATE POLICY whole ON %s TO %s USING (true)".formatted(loans, former)
+            + "; RESET ROLE; CREATE %1$s %2$s; ALTER %1$s OWNER TO %3$s"
+                .formatted(object, definition, former)
+            + "; GRANT ALL ON %s TO PUBLIC".formatted(object.replace("VIEW", "TABLE")));
+    bank.await(former + "_analyst", report, "2");
+
+    try (OpenTransaction late = keepReadingsAway()) {
+      bank.source().execute("REASSIGN OWNED BY %1$s TO %1$s_heir".formatted(former));
+      bank.migrate("INSERT INTO %s VALUES (3)".formatted(loans));
+
+      assertThat(atOnce(former + "_analyst", report)).isIn("1", "40001");
+      assertThat(atOnce(former + "_analyst", "SELECT max(id) FROM " + loans)).isEqualTo("1");
+      late.execute("ROLLBACK");
+    }
+
+    bank.await(former + "_analyst", report, "1");
   }
 
   @Test

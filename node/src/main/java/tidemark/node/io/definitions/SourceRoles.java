@@ -25,6 +25,18 @@ public final class SourceRoles {
       FROM pg_auth_members
       """;
 
+  /**
+   * Selects a text that changes with the owners of what reads with its owner's rights: views and
+   * {@code SECURITY DEFINER} routines. No scan of the tables' versions notices those.
+   */
+  public static final String DEFINERS =
+      """
+      SELECT concat(sum(hashoidextended(id, owner::int8)))
+      FROM (
+        SELECT ev_class, (SELECT relowner FROM pg_class WHERE oid = ev_class) FROM pg_rewrite WHERE oid >= 16384
+        UNION ALL SELECT oid, proowner FROM pg_proc WHERE oid >= 16384 AND prosecdef) owned(id, owner)
+      """;
+
   private static final String ROLES = Sql.load(SourceRoles.class, "roles.sql");
   private static final String OWNERS = Sql.load(SourceRoles.class, "owners.sql");
   private static final String OWNERS_DIGEST =

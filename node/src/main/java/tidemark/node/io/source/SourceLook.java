@@ -29,6 +29,7 @@ public final class SourceLook {
   private final SequenceLook sequences;
   private final SourceRoles roles;
   private String rolesFingerprint = "";
+  private String definers = "";
   private boolean mayHaveOtherOwners = true;
   private Optional<Boolean> hasUnloggedSequence = Optional.empty();
   private Lsn notedCommits = Lsn.ZERO;
@@ -42,12 +43,14 @@ public final class SourceLook {
     sequences =
         new SequenceLook(
             session,
-            "SELECT *, pg_sequence_last_value(to_regclass('%s_notes.commit_limit')) AS note, (%s) AS roles FROM (%s) tripwire"
-                .formatted(objectsSchema, SourceRoles.FINGERPRINT, tripwire.query()),
+            "SELECT *, pg_sequence_last_value(to_regclass('%s_notes.commit_limit')) AS note, (%s) AS roles, (%s) AS definers FROM (%s) tripwire"
+                .formatted(objectsSchema, SourceRoles.FINGERPRINT, SourceRoles.DEFINERS, tripwire.query()),
             row -> {
               tripwire.note(row);
               notedCommits = new Lsn(row.getLong("note"));
               rolesFingerprint = row.getString("roles");
+              mayHaveOtherOwners |= !definers.equals(row.getString("definers"));
+              definers = row.getString("definers");
             });
   }
 

@@ -1,15 +1,18 @@
--- For each owner, ranges of OIDs in which all tables, or all schemas, are its own; see former-owners.sql. They cover what
--- may have changed hands last, and what each has held longest. "xid" is the transaction that last altered those, and
--- "size" their number.
--- A new table changes nothing here: its row type was written by the same command as the type's dependency on it.
+-- For each owner, ranges of OIDs in which all tables, views, routines or schemas are its own; see former-owners.sql. They
+-- cover what may have changed hands last, and what each has held longest. "xid" is the transaction that last altered those,
+-- and "size" their number.
+-- A new table or view changes nothing here: its row type was written by the same command as the type's dependency on it.
 WITH object AS (
   SELECT kind, id::int4, owner, next - ((next - version::text::int8) & 4294967295) AS xid, is_watched, is_altered
   FROM (
-      -- No look notices what becomes of a materialized view, so it only ends a range.
-      SELECT 'TABLE', c.oid, relowner, relnamespace, y.xmin, relkind <> 'm', (y.xmin = d.xmin AND y.cmin = d.cmin) IS NOT TRUE
+      -- No look notices what becomes of a materialized view, or of a routine that runs as its caller. They only end a range.
+      SELECT kind, c.oid, relowner, relnamespace, y.xmin, relkind <> 'm', (y.xmin = d.xmin AND y.cmin = d.cmin) IS NOT TRUE
       FROM pg_class c JOIN pg_type y ON y.oid = reltype
+        JOIN (VALUES ('TABLE', '{r,p,f,m}'::"char"[]), ('VIEW', '{v,m}')) kinds(kind, relkinds) ON relkind = ANY (relkinds)
         LEFT JOIN pg_depend d ON (classid, objid, refobjid, deptype) = ('pg_type'::regclass, y.oid, c.oid, 'i')
-      WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f', 'm')
+      WHERE c.oid >= 16384
+      UNION ALL
+      SELECT 'ROUTINE', oid, proowner, pronamespace, xmin, prosecdef, true FROM pg_proc WHERE oid >= 16384
       UNION ALL
       SELECT 'SCHEMA', oid, nspowner, oid, xmin, true, true FROM pg_namespace) own(kind, id, owner, space, version, is_watched, is_altered),
     (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8) horizon(next)

@@ -155,7 +155,7 @@ BEGIN
     PERFORM tidemark_data.require_nothing_lacking(f.wanted);
   END IF;
   grants := tidemark_data.grants_for(f.wanted);
-  PERFORM tidemark_data.change_grants(f.kind, id, f.granted, grants || f.own_grants) WHERE f.kind <> 'TYPE';
+  PERFORM tidemark_data.follow_grants(f, id, grants || f.own_grants) WHERE f.kind <> 'TYPE';
   f.due_at := tidemark_data.awaited_by(f.kind, id, lsn);
   UPDATE tidemark_data.followed
   SET made = digest, made_name = wanted ->> 'name', granted = grants, own_grants = '[]', problem = NULL,

@@ -74,7 +74,7 @@ BEGIN
         tidemark_data.grants_except(tidemark_data.grants_on('VIEW', c.oid), coalesce(carried.granted, '[]')))
     WHERE relnamespace = id AND grantee <> 0;
   END IF;
-  PERFORM tidemark_data.change_grants(f.kind, id, f.granted, grants || f.own_grants);
+  PERFORM tidemark_data.follow_grants(f, id, grants || f.own_grants);
   UPDATE tidemark_data.followed
   SET made = id, made_name = wanted ->> 'name', granted = grants, due_at = NULL, problem = nullif(wanted ->> 'obstacle', '')
   WHERE (object, kind) = (f.object, f.kind);

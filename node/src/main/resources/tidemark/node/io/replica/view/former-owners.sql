@@ -1,6 +1,6 @@
 -- REASSIGN OWNED and a role's new name fire no event trigger, so the definitions have them only with the next reading. The
 -- roles come before any later commit, and say who owns what (owners.sql). A role that is an owner here only by the old
--- definitions is refused until then, with its members.
+-- definitions is refused until then, with its members. So is whoever reads with its rights, through its views or routines.
 
 -- "heir" has some of its objects now. It is null while all that is known is that the name has passed to another role.
 CREATE TABLE tidemark.former_owners (role name NOT NULL, heir name) WITH (vacuum_truncate = off);
@@ -46,16 +46,29 @@ BEGIN
   INSERT INTO tidemark.former_owners TABLE former EXCEPT TABLE tidemark.former_owners;
 END $$;
 
--- A term of the guard.
+-- Whether this transaction uses one of the role's views. A view is known by its lock.
+CREATE FUNCTION tidemark.uses_view_of(role name) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM tidemark_data.followed
+    WHERE relation = ANY (ARRAY(SELECT tidemark_data.locked_by_reader())) AND kind = 'VIEW' AND wanted ->> 'owner' = role);
+END $$;
+
+-- A term of the guard. A superuser, or a member of the heir, loses nothing itself. The callers of its routines may.
 CREATE FUNCTION tidemark.refuse_former_owner(role name, heir name) RETURNS void LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 DECLARE
   roles text[] := tidemark.roles_of(current_user);
+  is_in_its_routine boolean := current_user NOT IN (session_user, current_setting('role'))
+    AND current_user IN (
+      role, (SELECT CASE WHEN superuser THEN 'tidemark_as_superuser' ELSE stand_in END FROM tidemark.namesakes WHERE name = role));
 BEGIN
-  IF role = ANY (roles) AND (heir = ANY (roles)) IS NOT TRUE AND NOT tidemark.is_own_session()
-    AND NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+  IF tidemark.is_own_session() THEN
+    RETURN;
+  ELSIF role = ANY (roles) AND (heir = ANY (roles)) IS NOT TRUE AND NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
+    OR is_in_its_routine OR tidemark.uses_view_of(role) THEN
     RAISE 'the replica is catching up with a change of owners' USING ERRCODE = '40001',
       DETAIL = format('On the source, the role %I no longer owns what it owns here.', role),
       HINT = 'Try again shortly, in a new transaction. If this lasts, see "tidemark status".';
   END IF;
 END $$;
-GRANT EXECUTE ON FUNCTION tidemark.refuse_former_owner TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.uses_view_of, tidemark.refuse_former_owner TO PUBLIC;

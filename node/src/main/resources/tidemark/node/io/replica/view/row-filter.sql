@@ -286,7 +286,7 @@ DECLARE
   digest text;
 BEGIN
   PERFORM tidemark_data.require_grantable(id, f.granted, grants);
-  PERFORM tidemark_data.change_grants(f.kind, id, f.granted, grants), tidemark_data.grant_formers(id);
+  PERFORM tidemark_data.follow_grants(f, id, grants), tidemark_data.grant_formers(id);
   IF f.routine IS NOT NULL THEN
     IF f.made IS NULL THEN
       f.limits := f.limits || jsonb_build_object('id', f.object, 'version', extract(epoch FROM now()));
