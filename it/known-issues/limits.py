@@ -15,16 +15,6 @@ def table_refuses_though_the_spare_copy_has_it(rig):
     assert answer == [(0, -5)], f"a reader gets: {answer}"
 
 
-@expected_to_fail("password-on-the-command-line-shows-for-a-moment", fails_with="is in the process list", race=True)
-@case(rig=None)
-def password_on_the_command_line_shows_for_a_moment():
-    """Any user of the machine can read it until the launcher has moved it to the environment."""
-    for _ in range(5):
-        with subprocess.Popen(["./tidemark", "--version", "postgresql://me:secret@db/x"], stdout=subprocess.DEVNULL,
-                              stderr=subprocess.DEVNULL) as process:
-            assert b"secret" not in Path(f"/proc/{process.pid}/cmdline").read_bytes(), "the password is in the process list"
-
-
 @expected_to_fail("rebuild-starts-over-at-the-cap", fails_with="has started over")
 @case(Cluster, **SINGLE, config='channels = 4\nqueue.cap = "4MB"\napply.give-up = "5s"')
 def rebuild_starts_over_at_the_cap(rig):

@@ -1,6 +1,6 @@
-# A password on the command line shows for a moment, and a stolen key cannot be revoked
+# A password on the command line showed for a moment at every start
 
-Open. Security.
+Fixed. Security.
 
 **Found by.** Known before this round.
 
@@ -9,11 +9,11 @@ flood of connections keeps members out.
 
 **Cause.** The kernel shows the arguments before the launcher can move them. There is no revocation list.
 
-**Why no fix is possible.** For the password: the kernel publishes the arguments at `execve`, before the program's first instruction. Refusing the
-command would come after that too, so it would hide nothing, and would break every script that passes a URI. A flood has to be stopped before it
-reaches the process. Revoking one key alone would be a new feature, and was not tried.
+**Fix.** The launcher refuses an argument with a password, and says to change it. It had moved it to the environment, so a script could show it for a moment at every start, and nobody learned of that.
+An earlier verdict was that a refusal hides nothing, since the kernel publishes the arguments at `execve`. That holds for the one attempt, but no script can now keep a password there.
 
-**How to avoid it.** Use `~/.pgpass` or the configuration file, or mount `/proc` with `hidepid=2`. Use a firewall. After a theft, make all
-certificates again.
+**Cost.** Scripts that pass a password have to use `~/.pgpass`, `PGPASSWORD` or the configuration file.
 
-**Test.** `password_on_the_command_line_shows_for_a_moment` in [it/known-issues](../../it/known-issues), expected to fail.
+**Limits.** A program that is started without the launcher only warns. A flood has to be stopped by a firewall. Revoking one key was not tried: after a theft, make all certificates again.
+
+**Test.** `DatabaseAccessTest.theDocumentedRolesAreEnoughAndNoPasswordShows`

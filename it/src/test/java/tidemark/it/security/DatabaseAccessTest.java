@@ -47,6 +47,7 @@ import tidemark.node.io.source.objects.DelegatedInstall;
 class DatabaseAccessTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String SECRET = "xyzzy-s3cret";
+  private static final List<String> WITH_PASSWORD = List.of("PGPASSWORD=" + SECRET);
 
   /** Whether each {@code sslmode} gives TLS, on a server that allows both. */
   private static final Map<String, String> ENCRYPTED =
@@ -98,15 +99,16 @@ class DatabaseAccessTest {
     Launcher tidemark = new Launcher(scratch);
     Database ledger = server.createDatabase("ledger");
     ledger.execute("CREATE TABLE keyless (v int)");
-    String source = uri("tidemark_source", "ledger", verified);
-    String replica = uri("tidemark_replica", "replica", verified);
+    String source = uri("tidemark_source", "ledger", verified).replace(":" + SECRET, "");
+    String replica = uri("tidemark_replica", "replica", verified).replace(":" + SECRET, "");
     try (Bank bank = Bank.open(ledger, BankLoad.of(5, 200, BankLoad.Keys.SKEWED, 200));
         Scope scope = new Scope()) {
       grantWhatARefusalAsksFor(tidemark, ledger, source, replica);
 
       bank.startLoad();
       ChildProcess run =
-          tidemark.start(
+          tidemark.startWith(
+              WITH_PASSWORD,
               "run",
               "--source",
               source,
@@ -126,7 +128,7 @@ class DatabaseAccessTest {
       checkEveryRead(bank, run);
       checkReader(reader, server.database("replica"));
       assertThat(finish(tidemark.start("verify"), 0)).contains("No difference");
-      checkSourceRole(open(scope, source));
+      checkSourceRole(open(scope, uri("tidemark_source", "ledger", verified)));
 
       checkSchemaChanges(tidemark, ledger);
       checkThatResyncSaysWhyTheRoleMayNotRead(tidemark, ledger);
@@ -139,11 +141,20 @@ class DatabaseAccessTest {
 
   private static void grantWhatARefusalAsksFor(
       Launcher tidemark, Database ledger, String source, String replica) {
+    for (String argument :
+        List.of(
+            "--source=" + uri("tidemark_source", "ledger", verified),
+            "--source=" + source + "&password=" + SECRET,
+            "--source=dbname=ledger password = " + SECRET,
+            "--source=sslpassword=" + SECRET)) {
+      assertThat(finish(tidemark.start("grants", argument), 2)).contains("an argument has a password");
+    }
+    server.database("postgres").execute("ALTER ROLE tidemark_replica PASSWORD 'another'");
     ChildProcess early =
-        tidemark.start(
-            "run", "--source", source, "--replica", replica + "&password=" + SECRET + "x");
+        tidemark.startWith(WITH_PASSWORD, "run", "--source", source, "--replica", replica);
     assertThat(finish(early, 2)).contains("tidemark grants", "right password");
-    ledger.execute(finish(tidemark.start("grants", "--source", source), 0));
+    server.database("postgres").execute("ALTER ROLE tidemark_replica PASSWORD '" + SECRET + "'");
+    ledger.execute(finish(tidemark.startWith(WITH_PASSWORD, "grants", "--source", source), 0));
   }
 
   private static void checkDestroy(Launcher tidemark, Database ledger) {

@@ -44,7 +44,14 @@ final class Launcher {
   }
 
   ChildProcess start(String... arguments) {
-    List<String> command = new ArrayList<>(List.of("bash", root.resolve("tidemark").toString()));
+    return startWith(List.of(), arguments);
+  }
+
+  /** {@code variables} are added to the environment, each as {@code NAME=value}. */
+  ChildProcess startWith(List<String> variables, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("env"));
+    command.addAll(variables);
+    command.addAll(List.of("bash", root.resolve("tidemark").toString()));
     command.addAll(List.of(arguments));
     ChildProcess child = ChildProcess.start(scratch, arguments[0] + started.size(), command);
     started.add(child);

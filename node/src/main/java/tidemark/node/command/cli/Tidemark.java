@@ -77,6 +77,7 @@ public final class Tidemark {
   public static int execute(String[] arguments, Class<?>... more) {
     // Numbers are formatted into SQL and paths too, and some locales have digits of their own.
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
+    PasswordArguments.warnOfAny(arguments);
     String first = arguments.length > 0 ? arguments[0] : "";
     boolean isNode = Set.of("run", "node").contains(first);
     if (isNode) {
@@ -101,7 +102,7 @@ public final class Tidemark {
               known.problems().forEach(problem -> command.getErr().println("ERROR: " + problem));
               return failure instanceof ConfigException ? 2 : 1;
             })
-        .execute(PasswordArguments.restore(arguments));
+        .execute(arguments);
   }
 
   /** Building them all takes half a second, which only help and mistakes need. */
