@@ -244,7 +244,8 @@ class CutoffsTest {
         Replication.withoutSuperuser(
             """
             CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1);
-            CREATE TABLE log (id int); INSERT INTO log VALUES (1)
+            CREATE TABLE log (id int); INSERT INTO log VALUES (1);
+            CREATE TABLE cards (id int PRIMARY KEY, number int NOT NULL); INSERT INTO cards VALUES (1, 2)
             """)) {
       replication.catchUp();
       Database source = replication.source();
@@ -258,8 +259,10 @@ class CutoffsTest {
               "CREATE UNLOGGED TABLE closing AS TABLE loans; ALTER TABLE closing SET LOGGED",
               "ALTER TABLE log ADD PRIMARY KEY (id)",
               "ALTER TABLE log ADD n float8 DEFAULT random()",
+              "ALTER TABLE cards DROP CONSTRAINT cards_pkey, ADD PRIMARY KEY (number)",
               rewrite)) {
         assertThat(refusal(source, change + close)).as(change).isEqualTo("55000");
+        assertThat(refusal(source, close + ";" + change)).as("then " + change).isEqualTo("55000");
       }
       source.execute(
           """
@@ -267,7 +270,8 @@ class CutoffsTest {
           CREATE TEMP TABLE scratch AS TABLE loans; CREATE UNLOGGED TABLE work AS TABLE loans;
           CREATE TABLE gone AS TABLE loans; DROP TABLE gone; ALTER TABLE log ADD n int DEFAULT 2;
           CREATE TABLE closing AS TABLE loans WITH NO DATA; ALTER TABLE closing ADD PRIMARY KEY (id), ALTER id TYPE int8;
-          INSERT INTO closing TABLE loans; ALTER TABLE closing ADD n int %s; COMMIT
+          INSERT INTO closing TABLE loans; ALTER TABLE closing ADD n int %s;
+          CREATE TEMP TABLE report AS TABLE loans; ALTER TABLE cards ADD note text; COMMIT
           """
               .formatted(rewrite, close));
       replication.catchUp();
@@ -275,6 +279,10 @@ class CutoffsTest {
         assertThat(answer(reader, asOf("eod") + "SELECT count(*) FROM closing, loans, log"))
             .isEqualTo("1");
       }
+
+      // The source takes any new key for a reason to resync, until capture has read it.
+      source.execute("ALTER TABLE cards DROP CONSTRAINT cards_pkey, ADD PRIMARY KEY (id)");
+      eventually(() -> assertThat(refusal(source, "BEGIN" + close)).isEmpty());
 
       replication.run().kill();
       source.execute(rewrite);

@@ -1,7 +1,7 @@
 -- The event trigger on sql_drop and ddl_command_end. It writes a SchemaChange.Ddl into the WAL, inside the user's
 -- transaction, with the state of all that the command may have changed. What that means for the replica is decided by
 -- CatalogUpdater. A relation that cannot be described is reported as invisible, and so is closed. The command fails
--- only if it could not be reported at all, or has emptied the signing secret.
+-- only if it could not be reported at all, has emptied the signing secret, or takes a table out of its transaction's cut-off.
 #variable_conflict use_column
 DECLARE
   _named oid[];          -- The relations that the command names. NULL if it may have reached others too.
@@ -72,6 +72,9 @@ BEGIN
         bool_or(object_type = 'publication')
       INTO _named, _dropped, _dropped_types, _dropped_schemas, _types, _publication
       FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
+      IF tg_tag = 'ALTER TABLE' THEN
+        PERFORM {name}.note_replaced_key();
+      END IF;
     ELSE
       SELECT CASE
           WHEN bool_or(
@@ -271,7 +274,10 @@ BEGIN
 
   IF NOT _installed THEN
     RETURN;
-  ELSIF _publication THEN
+  ELSIF current_setting('{name}.last_cutoff', true) <> '' AND current_setting('{name}.lost_tables', true) <> '' THEN
+    PERFORM {name}.require_whole_cutoff(current_setting('{name}.last_cutoff'));
+  END IF;
+  IF _publication THEN
     IF (SELECT count(*) FROM pg_publication WHERE {is_sound_publication}) <> {publications}
         AND EXISTS (SELECT FROM pg_namespace WHERE nspname = '{name}') THEN
       PERFORM {name}.announce(

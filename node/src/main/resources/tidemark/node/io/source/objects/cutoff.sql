@@ -16,6 +16,9 @@ BEGIN
     RAISE 'a transaction can create or drop at most 100 cut-offs' USING ERRCODE = '54000';
   ELSIF keep IS NOT NULL AND NOT moves_no_name THEN
     PERFORM {name}.require_whole_cutoff(name); -- The command names a later commit instead.
+    PERFORM set_config('{name}.last_cutoff', name, true); -- For the triggers, which ask again.
+  ELSIF keep IS NULL AND name = current_setting('{name}.last_cutoff', true) THEN
+    PERFORM set_config('{name}.last_cutoff', '', true);
   END IF;
   PERFORM {name}.announce('Cutoff', json_build_object(
     'name', name, 'moves_no_name', moves_no_name, 'created_micros', (extract(epoch FROM moment) * 1e6)::int8,

@@ -52,6 +52,25 @@ EXCEPTION WHEN OTHERS THEN
   NULL; -- The user's command must not fail for that.
 END $body$;
 
+-- For the trigger on sql_drop. If one ALTER TABLE drops a table's key and adds another, no trigger sees it without a key.
+-- The former key's columns are not known any more, so any new key counts.
+CREATE FUNCTION {name}.note_replaced_key() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND NOT is_temporary) THEN
+    PERFORM {name}.note_lost_rows(indexrelid)
+    FROM pg_event_trigger_dropped_objects(),
+      LATERAL (
+        SELECT indexrelid, indrelid FROM pg_index
+        WHERE indisprimary AND {is_own_row} AND indrelid = (
+          SELECT oid FROM pg_class
+          WHERE relname = address_names[2]::name
+            AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = address_names[1]::name LIMIT 1)
+          LIMIT 1)
+        OFFSET 0) new_key
+    WHERE object_type = 'table constraint' AND NOT is_temporary AND pg_relation_size(indrelid) > 0;
+  END IF;
+END $body$;
+
 -- Notes that the table $1 awaits its resync, or none. With $2, capture has read the commit that "lost_rows" is about.
 CREATE FUNCTION {name}.note_resyncing(oid, boolean) RETURNS void
   LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
