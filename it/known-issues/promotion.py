@@ -52,7 +52,7 @@ def promotion_runs_a_function_whose_name_is_computed(rig):
     assert "run as plain" not in Path(f"{rig.replica.folder}.log").read_text(), "an ordinary role's code ran as Tidemark's"
 
 
-@expected_to_fail("ddl-that-cannot-be-printed-holds-back-the-grants", fails_with="accept-old-grants")
+@expected_to_fail("ddl-that-cannot-be-printed-holds-back-the-grants", fails_with="its last change could not be printed")
 @case()
 def move_under_a_view_with_a_locked_table(rig):
     """The view's table is locked from before its function moves to another schema until the source is lost."""
@@ -64,7 +64,7 @@ def move_under_a_view_with_a_locked_table(rig):
         rig.kill()
     rig.source.stop()
     said = rig.command("promote", "--yes", "--source-lost", "--replica", rig.replica.uri)[1]
-    assert "--accept-old-grants" not in said, said
+    assert attempt(rig.replica, "TABLE pairs") == [], said
 
 
 @expected_to_fail("a-promoted-table-ignores-as-of", fails_with=r"at the cut-off it gave \[\(2,\)\]")

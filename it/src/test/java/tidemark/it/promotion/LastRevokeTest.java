@@ -125,6 +125,42 @@ class LastRevokeTest {
     }
   }
 
+  /** The view's former name passes to a table, which must not get the view's grants. */
+  @SideBySide
+  @Test
+  void aViewThatCouldNotBePrintedIsLeftOutAndHoldsBackNoOtherGrant() throws SQLException {
+    String views =
+        """
+        CREATE TABLE busy (id int PRIMARY KEY); CREATE FUNCTION rate() RETURNS int RETURN 1; CREATE SCHEMA prices;
+        CREATE VIEW pairs AS SELECT rate() FROM busy; GRANT SELECT ON pairs TO pg_monitor
+        """;
+    try (Replication replication = Replication.of(SCHEMA, views)) {
+      Database source = replication.source();
+      Database replica = replication.replica();
+      replication.catchUp();
+      awaitDefinitions(replication, replica);
+      Ddl moves =
+          () -> {
+            try (OpenTransaction unused = OpenTransaction.on(source, "BEGIN; LOCK busy")) {
+              source.execute(
+                  "ALTER FUNCTION rate SET SCHEMA prices",
+                  "ALTER VIEW pairs RENAME TO old_pairs",
+                  "CREATE TABLE pairs (id int PRIMARY KEY)",
+                  "REVOKE SELECT ON shown FROM pg_monitor");
+            }
+          };
+
+      PromotionReport report = promoteAfter(replication, List.of(replica), moves, replica.uri());
+
+      assertThat(report.leftOut())
+          .extracting(PromotionReport.LeftOut::what)
+          .containsExactlyInAnyOrder("view public.pairs", "the owner of public.pairs");
+      assertThat(refusal(replica, READ)).isEmpty();
+      assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE shown")).isEqualTo("42501");
+      assertThat(refusal(replica, "SET ROLE pg_monitor; TABLE pairs")).isEqualTo("42501");
+    }
+  }
+
   @SideBySide
   @Test
   void andThoseOfRoutinesAndTypesAlsoOnceAReadingHasPassedOverTheView() throws SQLException {

@@ -125,6 +125,9 @@ public final class DefinitionReplay {
   /** Those of them that are views, and in which only the names of what they use have. */
   private final Map<Integer, FormerNames> onlyRenamed = new HashMap<>();
 
+  /** Those of them that are views, and whose statement now only says that they are left out. */
+  private final Set<Integer> withdrawnViews = new HashSet<>();
+
   /** The transaction of each report that the reading has seen, in order. */
   private final List<Long> alreadyRead = new ArrayList<>();
 
@@ -184,6 +187,7 @@ public final class DefinitionReplay {
     Set<Integer> conflicting = inConflict(printed, news, report, concurrent, missesUnknown);
     printed.removeAll(conflicting);
     unprinted.removeAll(printed);
+    withdrawnViews.removeAll(printed);
     if (unread) {
       unprinted.addAll(Sets.difference(owners, printed));
       conflicting.forEach(this::withdrawCode);
@@ -377,6 +381,9 @@ public final class DefinitionReplay {
   private void withdrawCode(int owner) {
     for (Item item : List.copyOf(itemsOf(owner))) {
       if (item.isStatement("FUNCTION") || item.isStatement("CODE")) {
+        if (item.fields().path("sql").asText().startsWith("CREATE VIEW ")) {
+          withdrawnViews.add(owner);
+        }
         remove(item);
         add(item.withSql(DefinitionPrinter.failing("its last change could not be printed")));
       }
@@ -432,11 +439,27 @@ public final class DefinitionReplay {
    * have reported no definitions.
    */
   public boolean hasAllDdl(List<Long> transactions) {
+    return hasReportsOf(transactions) && unknown().isEmpty();
+  }
+
+  /**
+   * As {@link #hasAllDdl}, but for views that {@link #body} leaves out. No right on those can come
+   * back, and the other objects' rights are as on the source.
+   */
+  public boolean hasAllRights(List<Long> transactions) {
+    return hasReportsOf(transactions) && withdrawnViews.containsAll(unknown());
+  }
+
+  private boolean hasReportsOf(List<Long> transactions) {
     return !inDoubt
-        && scriptsOfRenamedViews().keySet().containsAll(unprinted)
         && !reading
             .snapshot()
             .missesAny(transactions.stream().filter(it -> !byTransaction.containsKey(it)).toList());
+  }
+
+  /** The objects that could not be printed, and cannot be made under former names either. */
+  private Set<Integer> unknown() {
+    return Sets.difference(unprinted, scriptsOfRenamedViews().keySet());
   }
 
   /** Format 5 stored no bindings, and its DDL came without reports. */
@@ -491,11 +514,18 @@ public final class DefinitionReplay {
             .map(Item::owner)
             .collect(Collectors.toSet());
     Map<Integer, String> scripts = scriptsOfRenamedViews();
+    // Their owners and grants go by a name that another object may have by now.
+    Set<Integer> leftOut = Sets.difference(withdrawnViews, scripts.keySet());
     for (String list : DefinitionReader.LISTS) {
       List<JsonNode> kept = new ArrayList<>();
       items.stream()
           .filter(item -> item.list().equals(list) && !gone.contains(item.owner()))
           .filter(item -> !tiesSequenceThatHasLeft(item))
+          .filter(
+              item ->
+                  !list.equals("statements")
+                      || !leftOut.contains(item.owner())
+                      || item.isStatement("CODE"))
           .map(
               item ->
                   scripts.containsKey(item.owner()) && item.isStatement("CODE")

@@ -17,7 +17,7 @@ import tidemark.node.io.definitions.StoredDefinitions;
 /**
  * The definitions that a promotion goes by, and how far the rows are known to obey them.
  *
- * @param hasAllDdl whether they have all the DDL up to the final LSN. If not, they may have a grant
+ * @param hasAllDdl whether they have all the DDL up to the final LSN, but for views that they list as left out. If not, they may have a grant
  *     that was revoked.
  * @param caveat what the operator has to know about their age
  */
@@ -74,7 +74,7 @@ public record DefinitionChoice(
       return exact(catalog, body);
     }
     PromotedTables tables = new PromotedTables(catalog, body);
-    boolean hasAllDdl = known.hasAllDdl() && !tables.hasOutdatedNames();
+    boolean hasAllDdl = known.hasAllRights() && !tables.hasOutdatedNames();
     boolean sameTables =
         tables.mismatches().isEmpty()
             && reading.isExactAt(catalogSince.max(reading.lsn()))

@@ -36,10 +36,10 @@ class DefinitionChoiceTest {
   @Test
   void reportedDdlIsNoProofAndUnreportedDdlHoldsTheGrantsBack() {
     DefinitionReading reading = reading(10, 20, "t");
-    DefinitionChoice reported = choose(new KnownDefinitions(reading, reading.body() + " ", true));
+    DefinitionChoice reported = choose(new KnownDefinitions(reading, reading.body() + " ", true, true));
     assertThat(reported.certainty()).isEqualTo(Certainty.SAME_TABLES);
     assertThat(reported.hasAllDdl()).isTrue();
-    assertThat(choose(new KnownDefinitions(reading, reading.body(), false)).caveat().orElseThrow())
+    assertThat(choose(new KnownDefinitions(reading, reading.body(), false, false)).caveat().orElseThrow())
         .contains("OUT OF DATE");
   }
 
@@ -74,7 +74,7 @@ class DefinitionChoiceTest {
   private static DefinitionChoice choose(
       long finalLsn, long catalogSince, DefinitionReading reading) {
     return DefinitionChoice.of(
-        new KnownDefinitions(reading, reading.body(), true),
+        new KnownDefinitions(reading, reading.body(), true, true),
         Definitions.parse(reading.body()),
         new Lsn(finalLsn),
         CATALOG,
