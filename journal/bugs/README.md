@@ -12,12 +12,10 @@ One entry for each: how it showed, its cause, its fix and what that cost, and it
 | Wrong answer | [A closed server answers by its old functions, if the query reads no table](an-old-disk-answers-by-definitions-that-read-no-table.md) |
 | Wrong answer | [A generated column outlives a change to the source's files that no version shows](a-generated-column-outlives-what-proved-it.md) |
 | Wrong answer | [A machine that goes back without a restart answers with an old state](server-that-goes-back-without-a-restart-answers.md) |
-| Wrong answer | [A plan keeps an `IMMUTABLE` function's rows across a change of state that is not confirmed](a-plan-outlasts-an-unconfirmed-change-of-state.md) |
 | Wrong answer | [A promoted table ignores `tidemark.as_of`](a-promoted-table-ignores-as-of.md) |
 | Wrong answer | [A reader's own search goes by the replica's built-in dictionary](a-readers-own-search-goes-by-the-replicas-dictionaries.md) |
 | Wrong answer | [A revert within half a second can splice two histories into a logical stream](a-revert-can-splice-the-replication-stream.md) |
 | Wrong answer | [Some DDL that fires no event trigger is still missed for a while](ddl-that-the-look-at-the-catalogs-misses.md) |
-| Security | [A password on the command line shows for a moment, and a stolen key cannot be revoked](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A promotion runs an ordinary role's function whose name a superuser's function computes](promotion-runs-a-function-whose-name-is-computed.md) |
 | Security | [A reader who sets out to can still have its function called for unpublished rows](a-reader-can-have-its-condition-tested-first.md) |
 | Stop | [A clone with its data directory passes for the original](a-clone-with-its-data-directory-passes-for-the-original.md) |
@@ -95,6 +93,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A closed table stopped the promotion of a former state, behind the fence](a-closed-table-stopped-the-promotion-of-a-former-state.md) |
 | Lost data | [A commit that waited for a named standby was acknowledged once the setting matched capture](a-commit-that-waited-for-a-standby-was-acknowledged.md) |
 | Lost data | [A copy that was filled anew lost the changes of a table in a requested resync](former-state-lacked-the-changes-of-a-requested-resync.md) |
+| Lost data | [A copy that was rebuilt from its peer lost a cut-off's definitions](a-rebuilt-copy-lost-a-cutoffs-definitions.md) |
 | Lost data | [A copy was rebuilt from a peer that was behind it](copy-was-rebuilt-from-a-peer-that-was-behind-it.md) |
 | Lost data | [A dump restored a user's table empty after the source had altered a function](a-dump-restored-a-checked-table-empty.md) |
 | Lost data | [A dump with a former view does not restore](a-dump-with-a-former-view-does-not-restore.md) |
@@ -254,6 +253,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A parent answered without the rows of an extension's partition](a-parent-answered-without-an-extensions-partition.md) |
 | Wrong answer | [A pgvector search lost its nearest rows while they were updated](a-vector-search-lost-its-nearest-rows.md) |
 | Wrong answer | [A pin on a head showed a truncated table as empty](a-pin-missed-a-truncate.md) |
+| Wrong answer | [A plan keeps an `IMMUTABLE` function's rows across a change of state that is not confirmed](a-plan-outlasts-an-unconfirmed-change-of-state.md) |
 | Wrong answer | [A plan kept a replaced function's result at a cut-off](a-plan-kept-a-replaced-functions-result.md) |
 | Wrong answer | [A planned promotion changed owners and properties, and listed none](a-promotion-changed-owners-unlisted.md) |
 | Wrong answer | [A planned promotion did not notice a writer that touched only sequences, or tables that are not replicated](promotion-missed-a-writer-of-sequences.md) |
@@ -431,6 +431,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [`FROM ONLY` showed the children's rows](only-showed-the-childrens-rows.md) |
 | Wrong answer | [`FROM ONLY` showed the children's rows after a quote, in a policy, and in some functions](only-was-missed-after-a-quote.md) |
 | Wrong answer | [`ONLY` in a function behind a view showed the children's rows](only-behind-a-view-showed-the-childrens-rows.md) |
+| Wrong answer | [`enum_range()` gave today's labels at a cut-off](enum-functions-gave-todays-labels-at-a-cutoff.md) |
 | Wrong answer | [`fan_out` swapped day and month for a reader with a German `DateStyle`](fan-out-swapped-day-and-month.md) |
 | Wrong answer | [`pause` exited with 0 while the replica still moved](pause-succeeded-while-a-site-still-moved.md) |
 | Wrong answer | [`pg_dump` of a head, or with a wide pattern, exited with 0 and had no rows](dump-of-a-head-had-no-rows.md) |
@@ -477,6 +478,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A new gate could publish commits ahead of the roles](a-new-gate-could-publish-ahead-of-the-roles.md) |
 | Security | [A new role under a renamed owner's name passed row security for ten minutes](a-new-role-took-a-renamed-owners-exemption.md) |
 | Security | [A note could be read from another role's sequence, with the installer's rights](a-note-could-be-read-from-a-strangers-sequence.md) |
+| Security | [A password on the command line showed for a moment at every start](password-on-the-command-line-shows-for-a-moment.md) |
 | Security | [A placeholder's grant to `PUBLIC` could reach another table's view](a-placeholders-grant-could-reach-another-tables-view.md) |
 | Security | [A planned promotion let a read-only role write](a-promotion-let-a-read-only-role-write.md) |
 | Security | [A policy can reach the replica's catalogs unnoticed](a-policy-can-reach-the-catalogs-unnoticed.md) |
@@ -517,6 +519,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A routine that returns a cursor gives a revoked right back at a cut-off](a-refcursor-gives-a-right-back-at-a-cutoff.md) |
 | Security | [A schema's name vouched for the source's history](a-schemas-name-vouched-for-the-sources-history.md) |
 | Security | [A schema's owner on the replica swapped a type after it had been checked](a-schemas-owner-swapped-a-type-after-its-check.md) |
+| Security | [A statement that had missed a `REVOKE` read later commits](a-statement-that-missed-a-revoke-read-later-commits.md) |
 | Security | [A stranger could take an installation's name](a-stranger-can-take-an-installations-name.md) |
 | Security | [A stranger's advisory lock kept a table closed](a-strangers-advisory-lock-kept-a-table-closed.md) |
 | Security | [A stranger's advisory lock made a table's updates fail](a-strangers-advisory-lock-made-updates-fail.md) |
@@ -537,7 +540,9 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A user's view was given a table's rows, and kept its grants](a-users-view-was-given-a-tables-rows.md) |
 | Security | [A view made the event trigger lock any table for an ordinary role](a-view-made-the-trigger-lock-any-table.md) |
 | Security | [A view that was made on a placeholder never worked, and without a superuser a REVOKE on one was lost](privileges-do-not-pass-through-a-placeholder.md) |
+| Security | [After 4.2 billion transactions, a revoked grant came back](a-revoked-grant-came-back-after-a-lap-of-ids.md) |
 | Security | [After REASSIGN OWNED, the former owner reads later commits for some seconds](a-former-owner-reads-later-commits.md) |
+| Security | [After `REASSIGN OWNED`, a view's readers got its former owner's rows](a-reassigned-view-showed-its-former-owners-rows.md) |
 | Security | [After a full resync, anyone could read a table that had a kept name](table-that-took-a-kept-name-was-public.md) |
 | Security | [After a lost source, a promotion made a grant that had been revoked](promotion-made-a-grant-that-had-been-revoked.md) |
 | Security | [After a promotion to a newer release, a policy let all rows pass](policy-meant-something-else-on-a-newer-release.md) |
@@ -941,6 +946,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stall | [A wide row that both servers could store did not fit into undo](a-wide-row-did-not-fit-into-undo.md) |
 | Stall | [After a commit with a time in the future, `apply.skew` in time bounded nothing](a-commit-from-the-future-suspends-a-skew-in-time.md) |
 | Stall | [After new queues, a second site waited for as long as the first waited for a closed table](second-site-waits-with-the-first-after-new-queues.md) |
+| Stall | [After the OIDs had wrapped, each new table resynced the tables with a `regclass` column](a-new-table-passed-for-old-after-a-lap-of-oids.md) |
 | Stall | [After the queues were lost, unreported DDL stopped the replica for good](closure-below-a-channel-stopped-the-replica.md) |
 | Stall | [After writes have opened, the build of an expression index locks writers out](a-promotion-blocks-writers-during-an-index-build.md) |
 | Stall | [An empty copy counted as just filled, and cost an intact shard a copy](an-empty-copy-counted-as-just-filled.md) |

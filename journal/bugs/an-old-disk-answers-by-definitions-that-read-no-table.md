@@ -12,7 +12,11 @@ Open. Wrong answer.
 A view that reads no relation keeps [a cut-off's guard](../cutoffs.md), which now asks `tidemark.guard()` too, and an upgrade adds it. It is an arm of a `UNION ALL`: with a `WHERE`, the planner would decide `rate = 2` by the old constant, and run nothing.
 Such a view pays that guard, and prints with it.
 
-**What is left.** A function that is called by itself. A view that names a table which its plan does not read. A view that was taken over from a user, or at a switchover, until the source changes it.
+From PostgreSQL 17 on, a single server that carries a routine refuses readers' logins with 40001 from its restart until it has proved itself (`refuse-login.sql`). A restart ends all sessions, so none gets past that.
+Members of `pg_monitor` are let in, for the status. The cost is that readers cannot reach their own tables meanwhile either, and that libpq gives no SQLSTATE for a failed login.
+A head has no such trigger: libpq does not go on to its next host after that error, and a head that is cut off keeps its sessions.
+
+**What is left.** On PostgreSQL 15 and 16, on a head, and for superusers and members of `pg_monitor`: a function that is called by itself. A view that names a table which its plan does not read. A view that was taken over from a user, or at a switchover, until the source changes it.
 
 **What was tried.** Every routine got an `IMMUTABLE` guard in its text, which the planner folds away, and which lets a restore and Tidemark's own sessions pass. A function of one expression got it in a `CASE`, to stay inlined.
 Of the eight test classes that were run to their end on it, three failed:
@@ -28,4 +32,4 @@ It would still miss aggregates, a `STRICT` function of a null, and the plans tha
 
 **How to avoid it.** Call `tidemark.consistent_lsn()`, or read a table, in the same transaction.
 
-**Test.** `old_disk_answers_by_its_old_functions` in [it/known-issues](../../it/known-issues), expected to fail. For the views, `RestartTest.aRestartedOrRestoredReplicaRefusesUntilItIsProved`
+**Test.** `old_disk_answers_by_its_old_functions` in [it/known-issues](../../it/known-issues), expected to fail. For the views and the logins, `RestartTest.aRestartedOrRestoredReplicaRefusesUntilItIsProved`

@@ -129,6 +129,18 @@ class KeptCutoffsTest {
       assertThat(answer(replication.replica(), asOf("eod") + "TABLE total")).isEqualTo("10");
       assertThat(answer(replication.replica(), asOf("eod") + "TABLE rate")).isEqualTo("55000");
       assertThat(answer(replication.replica(), asOf("eod") + "TABLE altered")).isEqualTo("55000");
+
+      // The rebuilt copy keeps no history from before the schema change.
+      source.execute("CREATE TABLE next_day (id int PRIMARY KEY)");
+      replication.awaitRows(
+          replication.replica(),
+          "SELECT count(*) FROM tidemark_data.catalog WHERE lsn <= (SELECT lsn FROM tidemark_data.cutoff)",
+          "0");
+      assertThat(
+              finish(
+                  replication.cluster().command("export", "--as-of=eod", "--exclude=public.altered"), 0))
+          .containsPattern("VIEW public.rate\\b[^;]*SELECT 1")
+          .doesNotContain("next_day");
     }
   }
 
@@ -224,6 +236,8 @@ class KeptCutoffsTest {
         finish(replication.cluster().command("promote", "--yes", "--without-cutoff=*"), 0);
 
         assertThat(replica.value("TABLE my_fees")).isEqualTo("-110");
+        String builtIn = "SELECT p FROM pg_proc p WHERE proname ^@ 'enum_' ORDER BY oid";
+        assertThat(replica.rows(builtIn)).isEqualTo(server.database("postgres").rows(builtIn));
         assertThat(replica.value("SELECT books FROM books WHERE id = -1")).isEqualTo("(-1)");
         assertThat(replica.value("SELECT pg_get_functiondef('fee'::regproc)"))
             .doesNotContain("tidemark");

@@ -138,6 +138,7 @@ class TodaysDefinitionsTest {
               + " STABLE STRICT RETURN (SELECT count(*) FROM postings);"
               + "CREATE TYPE tally AS (n int, t text); CREATE TYPE code AS (n int, t varchar(2));"
               + """
+              CREATE TYPE unchanged AS ENUM ('debit', 'credit');
               CREATE TYPE entry AS (n int, k kind, amount numeric(4, 2), day date, t tally);
               CREATE FUNCTION tally_of(int, int) RETURNS tally STABLE STRICT RETURN ROW(counted($1) + $2, 'x'::text);
               CREATE SCHEMA calc; REVOKE ALL ON SCHEMA calc FROM alice; CREATE TYPE calc.parts AS (a int, b int);
@@ -171,6 +172,7 @@ class TodaysDefinitionsTest {
       checkReplacedTypes(bank);
       checkOldPlans(bank);
       checkStampedRows(bank);
+      checkImmutableFunctionsThatRead(bank);
       softly.assertAll();
     }
   }
@@ -222,10 +224,17 @@ class TodaysDefinitionsTest {
         "COMMIT; BEGIN READ WRITE; CREATE FUNCTION pg_temp.f(k kind) RETURNS kind LANGUAGE sql AS"
             + " 'SELECT enum_last(k)'; SELECT pg_temp.f(kind) FROM books",
         "SELECT label('last') FROM books",
+        "SELECT enum_last(NULL::kind)",
+        "SELECT pg_catalog.enum_first(NULL::kind)",
+        "SELECT unnest(enum_range('a'::kind, NULL))",
+        "SELECT * FROM enum_range(NULL::kind)",
+        "RESET tidemark.as_of; PREPARE p AS SELECT enum_range(NULL::kind); EXECUTE p; SET tidemark.as_of = eod; EXECUTE p",
         "SELECT fits(7)");
     expectAtCutoff(bank, "1", "TABLE of_a", "TABLE books", "SELECT sign_of(kind) FROM books");
     expectAtCutoff(bank, "1.23", "SELECT rounded(amount) FROM books");
+    expectAtCutoff(bank, "{debit,credit}", "SELECT enum_range(NULL::unchanged)");
     expect(bank, "alice", "{a,b,c}", "TABLE kinds");
+    expect(bank, "alice", "{b,c}", "SELECT enum_range('b', enum_last(NULL::kind))");
   }
 
   /** As psql sends them with FETCH_COUNT, and JDBC with a fetch size. */
@@ -413,6 +422,26 @@ class TodaysDefinitionsTest {
         SELECT tidemark.consistent_lsn(); SELECT pg_temp.report()
         """;
     expect(bank, "alice", "0", rates + afterAnotherClient);
+  }
+
+  /** Neither change of state is confirmed, as behind a pooler. */
+  private void checkImmutableFunctionsThatRead(OwnRoles bank) {
+    bank.migrate(
+        """
+        CREATE TABLE "Day rates" (r int PRIMARY KEY); INSERT INTO "Day rates" VALUES (1); CREATE VIEW day_rate AS TABLE "Day rates";
+        CREATE FUNCTION direct_rate() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT r FROM "Day rates"';
+        CREATE FUNCTION look_up_rate() RETURNS int STABLE RETURN (SELECT r FROM day_rate);
+        CREATE FUNCTION indirect_rate() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN look_up_rate(); END';
+        CREATE FUNCTION year_of(date) RETURNS numeric IMMUTABLE RETURN extract(year FROM $1)
+        """);
+    afterACutoff(bank, "UPDATE \"Day rates\" SET r = 3");
+    for (String function : new String[] {"direct_rate", "indirect_rate"}) {
+      String prepare = "PREPARE p AS SELECT %s(); EXECUTE p; ".formatted(function);
+      String leave = "RESET tidemark.as_of; ";
+      expect(bank, "alice", "3", EOD + prepare + leave + "EXECUTE p");
+      expect(bank, "alice", "1", EOD + leave + prepare + "SET tidemark.as_of = eod; EXECUTE p");
+    }
+    expect(bank, "alice", "i", "SELECT provolatile FROM pg_proc WHERE proname = 'year_of'");
   }
 
   /** One is for being new, and one for the cursor. */

@@ -9,6 +9,7 @@ import static tidemark.it.fixture.Replication.refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.Logins;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -25,6 +27,7 @@ import tidemark.it.fixture.Transfers;
 import tidemark.lab.StartsEarly;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.OrdinaryReader;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Wait;
@@ -121,9 +124,10 @@ class RestartTest {
 
   @SideBySide
   @Test
-  void aRestartedOrRestoredReplicaRefusesUntilItIsProved() throws IOException {
+  void aRestartedOrRestoredReplicaRefusesUntilItIsProved() throws IOException, SQLException {
     Database source = Servers.newDatabase();
     source.execute("CREATE TABLE t (k int PRIMARY KEY); CREATE VIEW rates AS SELECT 1 AS rate");
+    source.execute("CREATE FUNCTION fee() RETURNS int RETURN 1");
     try (Postgres server = Postgres.start();
         Scratch backup = Scratch.create("backup");
         Replication replication = Replication.between(source, server.createDatabase("replica"))) {
@@ -138,8 +142,12 @@ class RestartTest {
       assertThat(refusal(replica, "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
       assertThat(refusal(replica, "TABLE rates")).isEqualTo("40001");
       assertThat(refusal(replica, "SELECT FROM rates WHERE rate = 2")).isEqualTo("40001");
+      if (Postgres.Version.DEFAULT.major() >= 17) { // No earlier release has a trigger on logins.
+        assertThat(Logins.once(OrdinaryReader.ROLE, replica, "SELECT fee()")).isEqualTo("40001");
+      }
       replication.run().restart();
       replication.assertSameAfter("INSERT INTO t VALUES (1)");
+      assertThat(Logins.once(OrdinaryReader.ROLE, replica, "SELECT fee()")).isEqualTo("1");
 
       server.stop();
       PathUtils.delete(server.dataFolder());

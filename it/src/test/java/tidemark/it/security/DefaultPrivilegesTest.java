@@ -61,7 +61,7 @@ class DefaultPrivilegesTest {
           "EXECUTE on tidemark.guard_table to PUBLIC",
           "EXECUTE on tidemark_data.(departed_rows|members_planning) to \\w+",
           "EXECUTE on"
-              + " tidemark.(uptime|is_vouched_for|is_wait_confirmed|find_cutoff|oldest_cutoff|require_direct_policies|require_chosen_state|require_unasked_reader|require_room|routines_planning|require_planned_routines|require_no_unguarded_change|pin)"
+              + " tidemark.(uptime|is_vouched_for|is_wait_confirmed|uses_view_of|require_labels_of|find_cutoff|oldest_cutoff|require_direct_policies|require_chosen_state|require_unasked_reader|require_room|routines_planning|require_planned_routines|require_no_unguarded_change|pin)"
               + " to \\w+");
 
   @SideBySide

@@ -41,6 +41,7 @@ public record CutoffTable(Session session) {
                 "inlined-guards",
                 "askers",
                 "changed-types",
+                "enum-functions",
                 "policy-calls")
             .map(name -> Sql.load(CutoffTable.class, name + ".sql"))
             .collect(Collectors.joining());

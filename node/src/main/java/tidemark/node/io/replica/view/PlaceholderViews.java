@@ -180,7 +180,7 @@ public record PlaceholderViews(Session session) {
         "DO "
             + Sql.literal(
                 IF_POSSIBLE.formatted(
-                    "'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders, tidemark_placeholders_use, tidemark_views_stay, tidemark_schemas_stay'")));
+                    "'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders, tidemark_placeholders_use, tidemark_views_stay, tidemark_schemas_stay, tidemark_login'")));
   }
 
   public void removeFromHead() throws SQLException {

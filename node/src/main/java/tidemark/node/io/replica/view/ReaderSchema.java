@@ -59,6 +59,7 @@ public final class ReaderSchema {
         + Sql.load(ReaderSchema.class, onHead ? "departed-on-head.sql" : "departed.sql")
         + (onHead ? "" : Sql.load(ReaderSchema.class, "groups.sql"))
         + (onHead ? "" : Sql.load(ReaderSchema.class, "stop-at-ddl.sql"))
+        + (onHead ? "" : Sql.load(ReaderSchema.class, "refuse-login.sql"))
         + (onHead ? "" : Sql.load(ReaderSchema.class, "declared-indexes.sql"))
         + Sql.load(ReaderSchema.class, "no-jit.sql")
         + Sql.load(ReaderSchema.class, "only.sql")

@@ -43,12 +43,47 @@ BEGIN
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark.refuse_new_definition, tidemark.require_definition, tidemark.require_view TO PUBLIC;
 
+CREATE FUNCTION tidemark_data.computes_a_column(routine oid) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM tidemark_data.callers_of(routine) caller JOIN pg_attrdef d ON (d.tableoid, d.oid) = (caller.catalog, caller.id)
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated <> '');
+END $$;
+
+-- Whether a function says that it is IMMUTABLE, though it may read one of the source's tables or views, also through other
+-- routines. A plan would keep its result when the session leaves a cut-off, or enters one, so it is made STABLE here.
+-- This goes by the words and quoted names in the texts. One that an index, a check or a generated column calls stays as it is.
+CREATE FUNCTION tidemark_data.folds_rows_into_plans(f tidemark_data.followed) RETURNS bool LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+  IF f.kind <> 'ROUTINE' OR ((f.wanted ->> 'sql') COLLATE "C" ~ '\n LANGUAGE \S+\n IMMUTABLE') IS NOT TRUE
+    OR to_regclass('tidemark.real_tables') IS NOT NULL THEN -- Real tables have no cut-offs.
+    RETURN false;
+  END IF;
+  RETURN EXISTS (
+      WITH RECURSIVE reached(object, kind, is_read) AS (
+        SELECT f.object, f.kind, false
+        UNION
+        SELECT named.object, named.kind, named.kind <> 'ROUTINE' AND uses && '{from, table}'
+        FROM reached r,
+          LATERAL (
+            SELECT uses, wanted ->> 'sql' FROM tidemark_data.meaning JOIN tidemark_data.followed USING (object, kind)
+            WHERE (object, kind) = (r.object, r.kind) AND r.kind = 'ROUTINE' OFFSET 0) routine(uses, code),
+          LATERAL (
+            SELECT object, kind FROM tidemark_data.meaning
+            WHERE kind IN ('ROUTINE', 'TABLE', 'VIEW') AND name = ANY ((routine.uses || ARRAY(
+              SELECT replace(quoted[1], '""', '"') FROM regexp_matches(code COLLATE "C", '"((?:[^"]|"")+)"', 'g') quoted))::name[])
+            OFFSET 0) named)
+      SELECT FROM reached WHERE is_read)
+    AND NOT tidemark_data.may_run_as_tidemark(f.routine) AND NOT tidemark_data.computes_a_column(f.routine);
+END $$;
+
 -- Differs whenever guard_definition() would do something else. It is empty if that does nothing.
 CREATE FUNCTION tidemark_data.guard_mark(f tidemark_data.followed) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   RETURN coalesce((
     SELECT concat(
-      nullif(guarded_below, 0), CASE WHEN asks_reader AND f.wanted ->> 'sql' LIKE '%SECURITY DEFINER%' THEN 'asks ' || opens_cursor END)
+      CASE WHEN tidemark_data.folds_rows_into_plans(f) THEN 'stable ' END, nullif(guarded_below, 0),
+      CASE WHEN asks_reader AND f.wanted ->> 'sql' LIKE '%SECURITY DEFINER%' THEN 'asks ' || opens_cursor END)
     FROM tidemark_data.meaning WHERE (object, kind) = (f.object, f.kind) AND form IS DISTINCT FROM 'aggregate'), '');
 END $$;
 
@@ -140,9 +175,7 @@ BEGIN
       coalesce('SELECT ' || expression, body));
   END IF;
   RETURN printed || CASE
-    WHEN replaces AND routine.provolatile = 'i' AND NOT EXISTS (
-      SELECT FROM tidemark_data.callers_of(guarded_routine.id) caller JOIN pg_attrdef d ON (d.tableoid, d.oid) = (caller.catalog, caller.id)
-      JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated <> '')
+    WHEN replaces AND routine.provolatile = 'i' AND NOT tidemark_data.computes_a_column(id)
     THEN format('; ALTER FUNCTION %s STABLE', id::regprocedure) ELSE '' END;
 END $$;
 
@@ -167,6 +200,10 @@ BEGIN
     ELSIF m.replaces THEN
       PERFORM tidemark_data.note_unguarded_change('routine ' || m.qualified, 0, m.guarded_below);
     END IF;
+  END IF;
+  f.routine := id;
+  IF tidemark_data.folds_rows_into_plans(f) THEN
+    EXECUTE format('ALTER FUNCTION %s STABLE', id::regprocedure);
   END IF;
   IF m.asks_reader AND f.kind = 'ROUTINE' AND (SELECT prosecdef FROM pg_proc WHERE oid = id) THEN
     PERFORM tidemark_data.run_printed(tidemark_data.guarded_routine(id, false, tidemark_data.lock_of_asker(f.object)), f.wanted)

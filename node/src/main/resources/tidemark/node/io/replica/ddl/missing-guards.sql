@@ -5,6 +5,8 @@ FROM (
   SELECT 'SELECT tidemark_data.arm_dump_guard(), tidemark_data.guard_placeholders()'
   WHERE current_setting('is_superuser')::bool
   UNION ALL
+  SELECT 'SELECT tidemark_data.guard_enum_functions(), tidemark_data.guard_logins()' WHERE current_setting('is_superuser')::bool
+  UNION ALL
   SELECT $$CREATE OR REPLACE FUNCTION tidemark_data.at_most(int8, int8) RETURNS boolean
     IMMUTABLE STRICT PARALLEL SAFE COST 1e-45 LANGUAGE internal AS 'int8le'$$
   FROM pg_proc

@@ -1,0 +1,2 @@
+-- See enum-functions.sql.
+SELECT tidemark_data.guard_enum_functions()
