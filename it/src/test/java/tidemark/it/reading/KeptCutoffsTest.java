@@ -138,7 +138,10 @@ class KeptCutoffsTest {
           "0");
       assertThat(
               finish(
-                  replication.cluster().command("export", "--as-of=eod", "--exclude=public.altered"), 0))
+                  replication
+                      .cluster()
+                      .command("export", "--as-of=eod", "--exclude=public.altered"),
+                  0))
           .containsPattern("VIEW public.rate\\b[^;]*SELECT 1")
           .doesNotContain("next_day");
     }

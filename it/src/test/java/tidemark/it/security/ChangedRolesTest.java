@@ -133,7 +133,9 @@ class ChangedRolesTest {
     bank.await("temp_worker", "TABLE payroll UNION TABLE canteen", "1");
     try (Connection revoked = Logins.connect("temp_worker", bank.replica());
         Connection bystander = Logins.connect("temp_worker", bank.replica())) {
-      String warmUp = "BEGIN ISOLATION LEVEL READ COMMITTED; PREPARE latest AS SELECT max(id) FROM %s" + "; EXECUTE latest".repeat(8);
+      String warmUp =
+          "BEGIN ISOLATION LEVEL READ COMMITTED; PREPARE latest AS SELECT max(id) FROM %s"
+              + "; EXECUTE latest".repeat(8);
       assertThat(Logins.answer(revoked, warmUp.formatted("payroll"))).startsWith("1,");
       assertThat(Logins.answer(bystander, warmUp.formatted("canteen"))).startsWith("1,");
 

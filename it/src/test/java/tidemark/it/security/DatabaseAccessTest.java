@@ -147,7 +147,8 @@ class DatabaseAccessTest {
             "--source=" + source + "&password=" + SECRET,
             "--source=dbname=ledger password = " + SECRET,
             "--source=sslpassword=" + SECRET)) {
-      assertThat(finish(tidemark.start("grants", argument), 2)).contains("an argument has a password");
+      assertThat(finish(tidemark.start("grants", argument), 2))
+          .contains("an argument has a password");
     }
     server.database("postgres").execute("ALTER ROLE tidemark_replica PASSWORD 'another'");
     ChildProcess early =

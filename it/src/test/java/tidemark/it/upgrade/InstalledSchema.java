@@ -42,6 +42,8 @@ record InstalledSchema(Map<String, String> definitions) {
               .replaceAll(
                   "((readable|readable_planning)\\('[^']*'::text, |lowest_planning\\(|GREATEST\\([\\w.]+, )[(']\\d+[)']",
                   "$1LSN")
+              // The time of the last revocation; see planned-routines.sql.
+              .replaceAll("(?s)^(function tidemark.routines_version\\(\\).*SELECT )\\d+", "$1TIME")
               // A parent gets its partitions' bounds by a schema change, and so has such an LSN.
               .replaceAll(
                   " AND (\\( SELECT tidemark.readable%1$s AS readable\\)|tidemark.readable_planning%1$s)"

@@ -152,7 +152,12 @@ public final class StoredDefinitions implements DefinitionStore {
         }
       }
       Optional<KnownDefinitions> known =
-          Optional.of(new KnownDefinitions(reading, replay.body(), replay.hasAllDdl(definers), replay.hasAllRights(definers)));
+          Optional.of(
+              new KnownDefinitions(
+                  reading,
+                  replay.body(),
+                  replay.hasAllDdl(definers),
+                  replay.hasAllRights(definers)));
       if (known.get().hasAllDdl()) {
         return known;
       }

@@ -44,7 +44,8 @@ public final class SourceLook {
         new SequenceLook(
             session,
             "SELECT *, pg_sequence_last_value(to_regclass('%s_notes.commit_limit')) AS note, (%s) AS roles, (%s) AS definers FROM (%s) tripwire"
-                .formatted(objectsSchema, SourceRoles.FINGERPRINT, SourceRoles.DEFINERS, tripwire.query()),
+                .formatted(
+                    objectsSchema, SourceRoles.FINGERPRINT, SourceRoles.DEFINERS, tripwire.query()),
             row -> {
               tripwire.note(row);
               notedCommits = new Lsn(row.getLong("note"));

@@ -17,8 +17,8 @@ import tidemark.node.io.definitions.StoredDefinitions;
 /**
  * The definitions that a promotion goes by, and how far the rows are known to obey them.
  *
- * @param hasAllDdl whether they have all the DDL up to the final LSN, but for views that they list as left out. If not, they may have a grant
- *     that was revoked.
+ * @param hasAllDdl whether they have all the DDL up to the final LSN, but for views that they list
+ *     as left out. If not, they may have a grant that was revoked.
  * @param caveat what the operator has to know about their age
  */
 public record DefinitionChoice(

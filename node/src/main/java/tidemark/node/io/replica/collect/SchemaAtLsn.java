@@ -48,7 +48,9 @@ public record SchemaAtLsn(Catalog catalog, String definitions, boolean hasAllDdl
     }
   }
 
-  /** The cut-offs that last beyond this LSN, and whose schema only the copy's history has so far. */
+  /**
+   * The cut-offs that last beyond this LSN, and whose schema only the copy's history has so far.
+   */
   public static List<Lsn> lackingUpTo(Session copy, Lsn last) throws SQLException {
     return copy.list(
         "SELECT DISTINCT lsn FROM tidemark_data.cutoff, tidemark_data.shard"

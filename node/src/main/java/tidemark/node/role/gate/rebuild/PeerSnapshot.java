@@ -185,7 +185,9 @@ final class PeerSnapshot {
     loader.execute(new StoredDefinitions(holder).roles().storing());
   }
 
-  /** Once all pieces are copied. The target's collector starts above the peer's last schema change. */
+  /**
+   * Once all pieces are copied. The target's collector starts above the peer's last schema change.
+   */
   void giveSchemasOfCutoffs(CopyLoader loader) throws SQLException {
     for (Lsn cutoff : SchemaAtLsn.lackingUpTo(holder, catalogVersion.since())) {
       Optional<SchemaAtLsn> schema = SchemaAtLsn.belowBarrier(holder, cutoff);

@@ -36,10 +36,14 @@ class DefinitionChoiceTest {
   @Test
   void reportedDdlIsNoProofAndUnreportedDdlHoldsTheGrantsBack() {
     DefinitionReading reading = reading(10, 20, "t");
-    DefinitionChoice reported = choose(new KnownDefinitions(reading, reading.body() + " ", true, true));
+    DefinitionChoice reported =
+        choose(new KnownDefinitions(reading, reading.body() + " ", true, true));
     assertThat(reported.certainty()).isEqualTo(Certainty.SAME_TABLES);
     assertThat(reported.hasAllDdl()).isTrue();
-    assertThat(choose(new KnownDefinitions(reading, reading.body(), false, false)).caveat().orElseThrow())
+    assertThat(
+            choose(new KnownDefinitions(reading, reading.body(), false, false))
+                .caveat()
+                .orElseThrow())
         .contains("OUT OF DATE");
   }
 
