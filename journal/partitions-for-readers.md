@@ -70,6 +70,16 @@ A roll now makes 18 functions anew, and keeps 178. Two rolls took 1.4 and 0.75 s
 
 The tests of partitions, large schema changes, promotion and the upgrade were also run once with groups for every parent of two partitions: 40 tests, all passed.
 
+### Whether the groups stay
+The groups were built beside some 320 fixes, many of them to rights. They begin at 48 partitions, so the tests of those fixes hardly reached them. And a group's view and function are granted to `PUBLIC`: only the lack of `USAGE` on `tidemark_data` keeps roles out.
+We decided beforehand to remove them unless the tests passed with groups for every parent of two partitions.
+
+**All 150 passed,** in one run with `FEWEST_MEMBERS = 2`. They were the classes of `reading` and `security` that make a partitioned table on a single server, with `RandomRightsTest`, `ReadersGrantsTest` and `LastRevokeTest`.
+We did not count how many of them formed a group. A parent with row security or a grant on a column never has one, and neither has a head.
+
+So they stay: a look-up takes 4.6 ms and 75 locks, and not 184 ms and 5,683. `PartitionsTest` now has a role with one partition try every group by name and by OID, and then gain and lose the parent under a prepared statement.
+It fails if `tidemark_data` is opened to `PUBLIC`.
+
 ## The roll
 This is a single server's; [behind heads](rolls-behind-heads.md) it is much the same.
 If a reader holds a parent's view while no storage changes under it, the view is renamed in `pg_class` and left to that reader, and a new one takes its name and grants (`parents.sql`).

@@ -1,16 +1,23 @@
 package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Logins;
 import tidemark.it.fixture.Replication;
 import tidemark.lab.rig.Database;
 
@@ -155,7 +162,7 @@ class PartitionsTest {
     String indexes =
         "SELECT count(*) FILTER (WHERE indexdef ~ 'trgm'), count(*) FILTER (WHERE indexdef LIKE '%(amount)')"
             + " FROM pg_indexes WHERE tablename ^@ 'current_'";
-    replica.execute("SELECT tidemark.create_index('postings', 'btree (amount)')");
+    declareAsTheManualSays(replica);
     replication.awaitRows(replica, indexes, "5|4");
     change(replication, "CREATE TABLE other PARTITION OF jan DEFAULT", "62");
     replication.awaitRows(replica, indexes, "6|5");
@@ -163,6 +170,22 @@ class PartitionsTest {
     replication.awaitRows(replica, indexes, "6|5");
     replica.execute("SELECT tidemark.drop_index('postings', 'btree (amount)')");
     replication.awaitRows(replica, indexes, "6|0");
+  }
+
+  /** In a session with the replica's defaults, which the fixture's own sessions override. */
+  private static void declareAsTheManualSays(Database replica) {
+    try (Connection operator = Logins.connect("postgres", replica);
+        Statement statement = operator.createStatement()) {
+      assertThatThrownBy(() -> statement.execute("SELECT tidemark.drop_index('postings', '')"))
+          .hasMessageContaining("BEGIN READ WRITE");
+      Matcher example =
+          Pattern.compile("```sql\n([^`]*tidemark.create_index[^`]*)```")
+              .matcher(Files.readString(Path.of("..", "docs", "reports.md")));
+      assertThat(example.find()).isTrue();
+      statement.execute(example.group(1).replaceFirst("'btree [^']*'", "'btree (amount)'"));
+    } catch (IOException | SQLException e) {
+      throw new AssertionError(e);
+    }
   }
 
   @Test
@@ -188,6 +211,7 @@ class PartitionsTest {
                     "SELECT count(*) < 40 FROM pg_locks WHERE pid = pg_backend_pid() AND relation::regclass::text ~ '[.]current_'"))
             .isEqualTo("t");
       }
+      assertNoGroupLeadsPastAGrant(replication);
       assertSameOnEachDay(
           replication,
           "DROP TABLE d0; ALTER TABLE days DETACH PARTITION d20; INSERT INTO d20 VALUES (9, 'gone')",
@@ -197,6 +221,37 @@ class PartitionsTest {
       replication.awaitRows(
           replication.replica(),
           "SELECT FROM pg_views WHERE viewname ^@ 'group_' AND definition ~ 'versions_d5_'");
+    }
+  }
+
+  /** A group's view and function are granted to everyone, and only their schema keeps roles out. */
+  private static void assertNoGroupLeadsPastAGrant(Replication replication) throws SQLException {
+    Database replica = replication.replica();
+    String clerk = "clerk_of_" + replica.name();
+    String byTheTree = "SELECT v FROM days WHERE day = 9";
+    replication.assertSameAfter(
+        "CREATE ROLE %1$s LOGIN; GRANT SELECT ON d14 TO %1$s".formatted(clerk));
+    eventually(() -> assertThat(Logins.as(clerk, replica, "SELECT v FROM d14")).isEqualTo("8,9"));
+    List<String> sideDoors =
+        replica.rows(
+            """
+            SELECT unnest(ARRAY['TABLE ' || oid::regclass, format('SELECT table_to_xml(%s, true, true, %L)', oid, '')])
+            FROM pg_class WHERE relname ^@ 'group_'
+            UNION ALL SELECT format('SELECT %s(true)', oid::regproc) FROM pg_proc
+            WHERE proname ~ '^group_[0-9]' AND pronamespace = 'tidemark_data'::regnamespace""");
+    assertThat(sideDoors).hasSizeGreaterThan(10);
+    try (Connection session = Logins.connect(clerk, replica)) {
+      assertThat(Logins.answer(session, byTheTree)).isEqualTo("42501");
+      assertThat(sideDoors).allMatch(query -> Logins.answer(session, query).equals("42501"));
+
+      replication.assertSameAfter("GRANT SELECT ON days TO " + clerk);
+      assertThat(
+              Logins.answer(session, "PREPARE report AS %s; EXECUTE report".formatted(byTheTree)))
+          .isEqualTo("9");
+      assertThat(Logins.answer(session, "TABLE d15")).isEqualTo("42501");
+
+      replication.assertSameAfter("REVOKE SELECT ON days FROM " + clerk);
+      assertThat(Logins.answer(session, "EXECUTE report")).isEqualTo("42501");
     }
   }
 
