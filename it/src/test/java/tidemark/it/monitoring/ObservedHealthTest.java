@@ -410,6 +410,9 @@ class ObservedHealthTest {
 
           WalPositionProbe probe =
               Source.of(replication.cluster().config()).positionProbe(scope, "");
+          assertThat(probe.read())
+              .as("a new gate's first reading")
+              .matches(first -> first.isEndUnknown() || first.sendable().covers(commit));
           eventually(() -> assertThat(probe.read().sendable()).matches(end -> end.covers(commit)));
         } finally {
           signal("-CONT", flusher);

@@ -1,6 +1,7 @@
 package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 import static tidemark.it.source.Sources.TABLE;
@@ -50,6 +51,7 @@ class LostHistoryTest {
       disk.restoreImage();
       server.restart();
       replication.assertStoppedBecause("has lost WAL");
+      assertThat(finish(replication.cluster().command("check"), 2)).contains("has lost WAL");
 
       overtake(source);
       source.execute(

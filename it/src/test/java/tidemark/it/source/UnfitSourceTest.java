@@ -81,6 +81,7 @@ class UnfitSourceTest {
         eventually(() -> assertThat(commit.isDone() || isRefused(replication)).isTrue());
         assertThat(commit).isNotDone();
         replication.assertStoppedBecause(AS_STANDBY);
+        assertThat(finish(replication.cluster().command("check"), 2)).contains(AS_STANDBY);
         assertThat(commit).isNotDone();
 
         setStandbys(source, "");

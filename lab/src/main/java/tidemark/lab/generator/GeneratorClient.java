@@ -149,7 +149,7 @@ public final class GeneratorClient implements Source {
     return () -> {
       Lsn end = ask(scope, 'N');
       return new WalPositionProbe.Reading(
-          end, end, Optional.empty(), Optional.empty(), Optional.empty());
+          end, end, false, Optional.empty(), Optional.empty(), Optional.empty());
     };
   }
 

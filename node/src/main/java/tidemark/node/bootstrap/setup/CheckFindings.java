@@ -29,6 +29,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.security.CertificateFolder;
 import tidemark.node.base.task.Scope;
+import tidemark.node.io.definitions.DefinitionReader;
 import tidemark.node.io.definitions.TextSearch;
 import tidemark.node.io.promotion.PromotionReadiness;
 import tidemark.node.io.replica.Installation;
@@ -116,7 +117,9 @@ public record CheckFindings(
             "source",
             uri,
             (scope, session) -> {
+              errors.addAll(Source.of(config).obstaclesToReading(scope));
               source(scope, session);
+              definitions(Database.source(uri).open(scope, "check"));
               decoder(Database.source(uri), session);
             });
       }
@@ -222,6 +225,23 @@ public record CheckFindings(
               .describeAllSteadily(session)
               .applyTo(Catalog.EMPTY)
               .catalog();
+    }
+
+    /** Without them the rows arrive, but not the grants, views and routines that readers need. */
+    private void definitions(Session source) throws SQLException {
+      DefinitionReader reader = new DefinitionReader(source);
+      try {
+        if (reader.tryRead().isEmpty()) {
+          reader.obstacle().ifPresent(errors::add);
+        }
+        reader.shortfall().ifPresent(warnings::add);
+      } catch (SQLException e) {
+        if (Database.isUnavailable(e)) {
+          throw e;
+        } else if (errors.isEmpty()) { // Or it only follows from a missing right.
+          errors.add(DefinitionReader.failure(e));
+        }
+      }
     }
 
     private void decoder(Database source, Session session) throws SQLException {

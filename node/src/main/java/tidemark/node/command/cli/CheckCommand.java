@@ -1,14 +1,21 @@
 package tidemark.node.command.cli;
 
+import tidemark.node.base.config.ConfigException;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidemark.core.Problem;
+import tidemark.core.log.VersionException;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
 import tidemark.node.bootstrap.setup.CheckFindings;
 import tidemark.node.bootstrap.setup.ExistingPathCheck;
 import tidemark.node.role.DataDir;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
 
 @Command(
     name = "check",
@@ -35,8 +42,33 @@ final class CheckCommand implements Callable<Integer> {
     CheckFindings findings =
         CheckFindings.of(config)
             .withErrors(new ExistingPathCheck(config, DataDir.replicators(config)).problems());
+    if (findings.ok() && findings.setUp()) {
+      findings = findings.withErrors(refusalOfSource(config));
+    }
     System.out.print(json ? Json.write(findings) + "\n" : text(findings));
     return findings.ok() ? 0 : 2;
+  }
+
+  /** Only a running capture can tell that the source has been restored or has forked. */
+  private static List<Problem> refusalOfSource(Config config) throws InterruptedException {
+    Optional<Status> answer;
+    try {
+      ReplicatorOptions.loadCertificate(config);
+      answer = config.members().isEmpty() ? Optional.empty() : StatusClient.ask(config);
+    } catch (ConfigException | VersionException e) {
+      // This machine has no certificate, or an older release is still running.
+      answer = Optional.empty();
+    }
+    return answer
+        .filter(status -> status.source() != null && Boolean.TRUE.equals(status.source().refused()))
+        .map(
+            status ->
+                new Problem(
+                    "Tidemark has stopped following this source",
+                    status.summary(),
+                    "Do what \"tidemark status\" says."))
+        .stream()
+        .toList();
   }
 
   private static String text(CheckFindings findings) {

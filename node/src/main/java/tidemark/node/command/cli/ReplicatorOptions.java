@@ -68,11 +68,16 @@ final class ReplicatorOptions {
     Optional<Config> file = location.file().map(path -> readFile());
     Config config =
         file.filter(read -> !read.members().isEmpty()).orElseGet(() -> lastRun(file, mayHaveMoved));
+    loadCertificate(config);
+    return config;
+  }
+
+  /** The nodes answer no command without it, if they use TLS. */
+  static void loadCertificate(Config config) {
     config
         .tls()
         .map(CertificateFolder::new)
         .ifPresent(folder -> TlsIdentity.assume(folder, folder.forCommand(config.members())));
-    return config;
   }
 
   /** For a command that has the nodes overwrite all of {@code run}'s databases. */

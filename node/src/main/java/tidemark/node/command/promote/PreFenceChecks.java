@@ -14,9 +14,11 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.contents.SourceContents;
 import tidemark.node.command.promote.convert.ConversionCheck;
 import tidemark.node.command.promote.convert.ConversionPlanner;
+import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.DefinitionChoice;
 import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.io.definitions.DefinitionReading;
@@ -26,31 +28,48 @@ import tidemark.node.io.sequence.SequenceReader;
 
 /** Refuses a promotion whose conversion would go wrong, while nothing has been changed. */
 record PreFenceChecks(ReachableServers.Best best) {
-  /** For a planned promotion, while the source still takes writes. It can afford to be strict. */
-  void beforeStopping(Config config, OldSource source) throws SQLException {
-    requireRoom();
-    Set<Problem> problems = new LinkedHashSet<>();
-    DefinitionChoice definitions = compareWithSource(config, source, problems);
-    refuseFor(problems);
-    // The real plan then also finds its code compiled, and the server's caches filled.
-    try {
-      Map<String, String> leftToOperator =
-          ConversionPlanner.rehearse(best.primary().session(), definitions).leftToOperator();
-      Differences.beforeFencing(leftToOperator, config.accepted()).ifPresent(problems::add);
-      refuseFor(problems);
-    } catch (SQLException e) {
-      // The replica still applies DDL, and may drop what a query of its catalogs is printing.
-      if (!"XX000".equals(e.getSQLState())) {
-        throw e;
+  /** How often the plan is made while DDL on the source keeps it from being exact. */
+  private static final int MOST_REHEARSALS = 5;
+
+  /**
+   * What a planned promotion would do, as far as can be told while the source takes writes. The dry
+   * run prints it and the real command obeys it, so that the two cannot disagree.
+   *
+   * @param problems the reasons to refuse
+   * @param isExact false if the replica has yet to get a table's last DDL. What the plan leaves out
+   *     is then no reason to refuse
+   */
+  record Rehearsal(Set<Problem> problems, ConversionSteps steps, boolean isExact) {}
+
+  /**
+   * For a planned promotion, while the source still takes writes. It can afford to be strict. The
+   * real plan then also finds its code compiled, and the server's caches filled.
+   *
+   * @param catchingUp brings the replica to the source's present LSN
+   */
+  static void beforeStopping(
+      ReachableServers reachable, Config config, OldSource source, Task catchingUp)
+      throws Exception {
+    new PreFenceChecks(reachable.best()).requireRoom();
+    for (int round = 1; round <= MOST_REHEARSALS; round++) {
+      try {
+        Rehearsal rehearsal = new PreFenceChecks(reachable.best()).rehearse(config, source);
+        refuseFor(rehearsal.problems());
+        if (rehearsal.isExact()) {
+          return;
+        }
+      } catch (SQLException e) {
+        // The replica still applies DDL, and may drop what a query of its catalogs is printing.
+        if (!"XX000".equals(e.getSQLState())) {
+          throw e;
+        }
       }
+      catchingUp.run();
     }
   }
 
-  /**
-   * Adds the reasons to refuse a planned promotion, and returns the definitions that it would use.
-   */
-  DefinitionChoice compareWithSource(Config config, OldSource source, Set<Problem> problems)
-      throws SQLException {
+  Rehearsal rehearse(Config config, OldSource source) throws SQLException {
+    Set<Problem> problems = new LinkedHashSet<>();
     DefinitionChoice stored = stored();
     Optional<DefinitionReading> reading = source.tryReadingDefinitions();
     source.problemWithDefinitions().ifPresent(problems::add);
@@ -72,12 +91,15 @@ record PreFenceChecks(ReachableServers.Best best) {
     }
     Map<String, String> omissions =
         tables.lastingOmissions(stored.outline(), config.selection()::selects);
+    boolean isExact = omissions.keySet().containsAll(tables.omissions().keySet());
+    ConversionSteps steps = ConversionPlanner.rehearse(best.primary().session(), definitions);
+    (isExact ? steps.omissions() : steps.leftToOperator()).forEach(omissions::putIfAbsent);
     omissions.putAll(check.indexesWithTakenNames());
     omissions.putAll(ConversionPlanner.imitations(best.primary().session(), definitions));
     SourceContents contents =
         SourceContents.of(source.impatientSession(), best.primary().session(), config);
     differences(contents, omissions, config).ifPresent(problems::add);
-    return definitions;
+    return new Rehearsal(problems, steps, isExact);
   }
 
   /** The contents of the closed source. Fails if more would differ than has been accepted. */

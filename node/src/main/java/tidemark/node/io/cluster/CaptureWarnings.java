@@ -24,6 +24,7 @@ public final class CaptureWarnings {
    * @param copying present while the obstacle is the initial sync
    * @param decoding which decoder is at work; the next leader reads it for a failed audit
    * @param sequences the warnings of sequences that a promotion could not set
+   * @param definitions why the source's grants, views and routines cannot be read
    */
   public record Messages(
       String obstacle,
@@ -31,13 +32,15 @@ public final class CaptureWarnings {
       String resync,
       SyncProgress copying,
       DecoderStatus decoding,
-      List<String> sequences) {
+      List<String> sequences,
+      String definitions) {
     public static final Messages BLANK =
-        new Messages("", "", "", null, DecoderStatus.NOT_ENABLED, List.of());
+        new Messages("", "", "", null, DecoderStatus.NOT_ENABLED, List.of(), "");
 
     public Messages {
       decoding = decoding == null ? DecoderStatus.NOT_ENABLED : decoding;
       sequences = sequences == null ? List.of() : sequences;
+      definitions = definitions == null ? "" : definitions;
     }
 
     public List<String> warnings() {
@@ -73,7 +76,14 @@ public final class CaptureWarnings {
   public synchronized void obstacle(String text) {
     page.updateAndGet(
         now ->
-            new Messages(text, now.warning(), now.resync(), null, now.decoding(), now.sequences()));
+            new Messages(
+                text,
+                now.warning(),
+                now.resync(),
+                null,
+                now.decoding(),
+                now.sequences(),
+                now.definitions()));
     changed.raise();
   }
 
@@ -112,7 +122,8 @@ public final class CaptureWarnings {
                 now.resync(),
                 progress,
                 now.decoding(),
-                now.sequences()));
+                now.sequences(),
+                now.definitions()));
     changed.raise();
   }
 
@@ -144,7 +155,8 @@ public final class CaptureWarnings {
                 now.resync(),
                 now.copying(),
                 now.decoding(),
-                now.sequences()));
+                now.sequences(),
+                now.definitions()));
     changed.raise();
   }
 
@@ -157,7 +169,8 @@ public final class CaptureWarnings {
                 text,
                 now.copying(),
                 now.decoding(),
-                now.sequences()));
+                now.sequences(),
+                now.definitions()));
     changed.raise();
   }
 
@@ -166,7 +179,28 @@ public final class CaptureWarnings {
     page.updateAndGet(
         now ->
             new Messages(
-                now.obstacle(), now.warning(), now.resync(), now.copying(), now.decoding(), texts));
+                now.obstacle(),
+                now.warning(),
+                now.resync(),
+                now.copying(),
+                now.decoding(),
+                texts,
+                now.definitions()));
+    changed.raise();
+  }
+
+  public void definitions(Optional<Problem> obstacle) {
+    String text = obstacle.map(Problem::toString).orElse("");
+    page.updateAndGet(
+        now ->
+            new Messages(
+                now.obstacle(),
+                now.warning(),
+                now.resync(),
+                now.copying(),
+                now.decoding(),
+                now.sequences(),
+                text));
     changed.raise();
   }
 
@@ -179,7 +213,8 @@ public final class CaptureWarnings {
                 now.resync(),
                 now.copying(),
                 status,
-                now.sequences()));
+                now.sequences(),
+                now.definitions()));
     changed.raise();
   }
 

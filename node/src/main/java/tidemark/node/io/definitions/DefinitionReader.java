@@ -36,6 +36,9 @@ public final class DefinitionReader {
   /** A reading is in memory several times over while it is parsed and stored. */
   private static final int HEAP_PER_BYTE = 12;
 
+  private static final String WITHOUT_A_READING =
+      "The replica may lack grants, views and routines, and a promotion would go by an older reading.";
+
   private static final String FINGERPRINT = Sql.load(DefinitionReader.class, "fingerprint.sql");
 
   /**
@@ -158,9 +161,18 @@ public final class DefinitionReader {
         unused ->
             new Problem(
                 "the source's definitions are too large to be read",
-                "They take more than %d MB. A promotion would go by an older reading."
-                    .formatted(printer.maxBytes() >> 20),
-                "Give Tidemark a larger heap, or drop the largest definitions."));
+                "They take more than %d MB. %s"
+                    .formatted(printer.maxBytes() >> 20, WITHOUT_A_READING),
+                "Give Tidemark a larger heap, as with TIDEMARK_OPTS=-Xmx2g, or drop the largest definitions."));
+  }
+
+  /** For a reading that has failed on a source that answers. */
+  public static Problem failure(SQLException cause) {
+    return new Problem(
+        "the source's definitions cannot be read: "
+            + cause.getMessage().lines().findFirst().orElse(""),
+        WITHOUT_A_READING,
+        "Remove the cause. Tidemark tries again by itself.");
   }
 
   /** What the last reading had to leave out to stay within its bound, if anything. */

@@ -3,6 +3,8 @@ package tidemark.node.io.definitions;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
+import tidemark.core.Problem;
 import tidemark.core.ddl.HeldReadings;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
@@ -36,22 +38,46 @@ public final class DefinitionWatch {
 
   private static final long LONGEST_REST_MILLIS = 5000;
 
+  private static final Problem LOCKED =
+      new Problem(
+          "the source's grants, views and routines have not been read yet, since a table is locked",
+          "Readers of the replica do not have them.",
+          "End the transaction that has an AccessExclusiveLock in the source's pg_locks.");
+
   private final long queues;
   private final AcceptedHistory history;
   private final RoleRecorder roles;
+  private final Consumer<Optional<Problem>> obstacle;
   private volatile Optional<DefinitionReading> latest = Optional.empty();
 
-  private DefinitionWatch(long queues, AcceptedHistory history, RoleRecorder roles) {
+  /** Whether some copy had no reading when this watch first looked there. */
+  private volatile boolean isAwaited;
+
+  private DefinitionWatch(
+      long queues,
+      AcceptedHistory history,
+      RoleRecorder roles,
+      Consumer<Optional<Problem>> obstacle) {
     this.roles = roles;
     this.queues = queues;
     this.history = history;
+    this.obstacle = obstacle;
   }
 
-  /** Each server has a thread of its own, so that none waits for another. */
+  /**
+   * Each server has a thread of its own, so that none waits for another.
+   *
+   * @param obstacle is told what keeps readings from the copies, and when that has ended
+   */
   public static void start(
-      Scope scope, Config config, long queues, AcceptedHistory history, RoleRecorder roles) {
+      Scope scope,
+      Config config,
+      long queues,
+      AcceptedHistory history,
+      RoleRecorder roles,
+      Consumer<Optional<Problem>> obstacle) {
     if (config.source() instanceof DatabaseUri source) {
-      DefinitionWatch watch = new DefinitionWatch(queues, history, roles);
+      DefinitionWatch watch = new DefinitionWatch(queues, history, roles, obstacle);
       scope.spawnQuietlyWithRetry(
           "reading definitions", own -> watch.read(open(own, Database.source(source))));
       for (Copy copy : config.copies()) {
@@ -71,7 +97,7 @@ public final class DefinitionWatch {
     HeldReadings<DefinitionReading> held = new HeldReadings<>();
     while (true) {
       long started = System.nanoTime();
-      Optional<DefinitionReading> reading = reader.tryRead();
+      Optional<DefinitionReading> reading = tryRead(reader);
       if (held.isWaiting()) {
         source.call(WalTail.FLUSH);
       }
@@ -91,9 +117,27 @@ public final class DefinitionWatch {
     }
   }
 
+  /** A failure would otherwise be tried again in silence, while the rows go on arriving. */
+  private Optional<DefinitionReading> tryRead(DefinitionReader reader) throws SQLException {
+    try {
+      Optional<DefinitionReading> reading = reader.tryRead();
+      boolean isHeldUp = isAwaited && latest.isEmpty() && !reader.isComplete();
+      obstacle.accept(isHeldUp ? Optional.of(LOCKED) : reader.obstacle());
+      return reading;
+    } catch (SQLException e) {
+      if (!Database.isUnavailable(e)) {
+        obstacle.accept(Optional.of(DefinitionReader.failure(e)));
+      }
+      throw e;
+    }
+  }
+
   private void write(Session copy) throws SQLException, InterruptedException {
     copy.execute(
         "SET lock_timeout = '100ms'; SET synchronous_commit = off; SET idle_in_transaction_session_timeout = '5s'");
+    if (!copy.queryBoolean("SELECT EXISTS (SELECT FROM tidemark.definitions)")) {
+      isAwaited = true;
+    }
     StoredDefinitions stored = new StoredDefinitions(copy);
     for (Optional<DefinitionReading> written = Optional.empty(); ; Thread.sleep(POLL_MILLIS)) {
       Optional<DefinitionReading> reading = latest;

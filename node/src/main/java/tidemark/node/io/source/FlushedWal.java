@@ -14,9 +14,11 @@ final class FlushedWal {
   private Lsn flushed = Lsn.ZERO;
   private Lsn sendable = Lsn.ZERO;
   private boolean standing;
+  private boolean isGuess;
 
   void observe(Lsn now) {
     standing = now.equals(flushed);
+    isGuess = endsPage(now) && (flushed.equals(Lsn.ZERO) || (standing && isGuess));
     if (!endsPage(now)) {
       sendable = now;
     } else if (!standing) {
@@ -28,6 +30,14 @@ final class FlushedWal {
 
   Lsn sendable() {
     return sendable;
+  }
+
+  /**
+   * Whether {@link #sendable} rests on no earlier position. A megabyte of commits may then lie
+   * above it, however old they are.
+   */
+  boolean isGuess() {
+    return isGuess;
   }
 
   /** Whether it may stay unknown for long if the last pages hold a commit. */

@@ -83,6 +83,7 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
     return new Reading(
         flushed,
         flushes.sendable(),
+        flushes.isGuess() && !row.getBoolean(4),
         Optional.ofNullable(row.getObject(2, Long.class)),
         Optional.ofNullable(row.getObject(3, Long.class)),
         walsenderWait);

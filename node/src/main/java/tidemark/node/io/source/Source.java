@@ -287,6 +287,11 @@ public interface Source {
    */
   Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException, SQLException;
 
+  /** What keeps capture from reading, also on a source that it has followed so far. */
+  default List<Problem> obstaclesToReading(Scope scope) throws SQLException {
+    return List.of();
+  }
+
   /** What does not stand in the way, but an operator should know. */
   default List<Problem> advice(Scope scope) throws SQLException {
     return List.of();

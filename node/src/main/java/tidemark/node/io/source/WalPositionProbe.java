@@ -15,6 +15,7 @@ public interface WalPositionProbe {
    * One answer.
    *
    * @param sendable what a reader that keeps up is sure to be sent
+   * @param isEndUnknown whether a reader that has all up to there may still lack old commits
    * @param retainedBytes absent without a slot, or once the source has given it up
    * @param limitBytes {@code max_slot_wal_keep_size}, if it is set
    * @param walsenderWait the lock that keeps the source from decoding, if there is one
@@ -22,6 +23,7 @@ public interface WalPositionProbe {
   record Reading(
       Lsn flushed,
       Lsn sendable,
+      boolean isEndUnknown,
       Optional<Long> retainedBytes,
       Optional<Long> limitBytes,
       Optional<Problem> walsenderWait) {}

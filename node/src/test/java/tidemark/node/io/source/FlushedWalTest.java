@@ -39,4 +39,17 @@ class FlushedWalTest {
     wal.observe(new Lsn(flushed));
     return wal.sendable().bits();
   }
+
+  @Test
+  void aFirstPositionAtTheEndOfAPageSaysNothingOfTheCommitsBelowIt() {
+    sendableAfter(START);
+    assertThat(wal.isGuess()).isTrue();
+    sendableAfter(START);
+    assertThat(wal.isGuess()).isTrue();
+
+    sendableAfter(START + PAGE);
+    assertThat(wal.isGuess()).isFalse();
+    sendableAfter(START + PAGE);
+    assertThat(wal.isGuess()).isFalse();
+  }
 }

@@ -1,5 +1,6 @@
 package tidemark.node.role.gate.diagnosis;
 
+import static tidemark.node.role.gate.diagnosis.LagEstimator.BEHIND_MILLIS;
 import static tidemark.node.status.Status.Cause.APPLY;
 import static tidemark.node.status.Status.Cause.CAPTURE;
 import static tidemark.node.status.Status.Cause.PROMOTED;
@@ -42,9 +43,6 @@ record BottleneckFinder(
     PipelineDelays delays,
     RoutingPlan plan,
     List<List<String>> tables) {
-  /** A site that moves, but is later than this, is given a reason too. */
-  private static final long BEHIND_MILLIS = 2000;
-
   private static final long PROBLEM_REPORTED_MILLIS = 2500;
   private static final String BACKLOG = "the worker is applying a backlog";
   private static final String REPLAN =
@@ -66,7 +64,8 @@ record BottleneckFinder(
         .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest().map(this::notingRefusal))
         .or(this::closed)
         .or(() -> unknown(lag))
-        .or(this::unanswered);
+        .or(this::unanswered)
+        .or(this::unreadDefinitions);
   }
 
   private Optional<Wait> unknown(LagEstimator lag) {
@@ -298,6 +297,12 @@ record BottleneckFinder(
 
   private Optional<Wait> unanswered() {
     return readers.problem(site, upstream.nowNanos()).flatMap(why -> waitFor(REPLICA, why));
+  }
+
+  /** The rows keep up, but readers may lack the grants and views by which they get at them. */
+  private Optional<Wait> unreadDefinitions() {
+    String why = upstream.notes().definitions();
+    return why.isEmpty() ? Optional.empty() : waitFor(SOURCE, why);
   }
 
   private ClusterSnapshot.Copy slowestCopy() {

@@ -18,6 +18,9 @@ import tidemark.core.log.TimedLsn;
  * lacks.
  */
 final class LagEstimator {
+  /** A site that moves, but is later than this, is given a reason too. */
+  static final long BEHIND_MILLIS = 2000;
+
   private static final long STUCK_NANOS = Duration.ofMillis(800).toNanos();
   private static final int MAX_UNPUBLISHED_ENDS = 2048;
 
@@ -108,11 +111,15 @@ final class LagEstimator {
 
   /**
    * Whether the lag is known. If not, {@link #millis} is at most the time since observations began,
-   * and the true lag may be far more. A commit that is dated in the future has no age.
+   * and the true lag may be far more. A commit that is dated in the future has no age. An age that
+   * looks healthy counts only once the source has said where its WAL ends, since it rests on two
+   * clocks.
    */
   boolean isKnown(long epochMillis) {
+    long ageMillis = epochMillis - consistent.micros() / 1000;
     return caughtUpNanos.isPresent()
-        || (consistent.micros() != 0 && consistent.micros() / 1000 <= epochMillis);
+        || (consistent.micros() != 0
+            && ageMillis >= (unpublishedEnds.isEmpty() ? BEHIND_MILLIS : 0));
   }
 
   long millis(long nowNanos, long epochMillis) {

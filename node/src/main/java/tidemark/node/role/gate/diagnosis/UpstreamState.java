@@ -80,6 +80,7 @@ record UpstreamState(
   Optional<LagEstimator.End> end() {
     return sourceReading
         .filter(unused -> notes.obstacle().isEmpty()) // It may be another server's log.
+        .filter(seen -> !seen.reading().isEndUnknown())
         .map(
             seen ->
                 confirmsCapture(seen)

@@ -84,6 +84,16 @@ class LagEstimatorTest {
     assertThat(millis(HOUR + 10_000_000)).isBetween(4_980_000L, 5_001_000L);
   }
 
+  @Test
+  void aRecentCommitIsNoHealthBeforeTheSourceHasAnswered() {
+    lag.look(nanos(HOUR), commit(100, HOUR - 10), Optional.empty());
+    assertThat(lag.isKnown(HOUR)).isFalse();
+    assertThat(lag.isKnown(HOUR + 5000)).as("an age that is bad enough").isTrue();
+
+    look(HOUR, commit(100, HOUR - 10), 200);
+    assertThat(lag.isKnown(HOUR)).isTrue();
+  }
+
   private void look(long now, TimedLsn consistent, long end) {
     lag.look(nanos(now), consistent, Optional.of(new LagEstimator.End(nanos(now), new Lsn(end))));
   }
