@@ -218,6 +218,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [A deferred constraint on a user's type left half of a transaction on promoted shards](deferred-constraint-on-a-users-type-was-left-to-the-shard.md) |
 | Wrong answer | [A deployment in `REPEATABLE READ` showed its new rows with the old function](a-deployment-in-repeatable-read-ran-the-old-function.md) |
 | Wrong answer | [A former function passed on exchanged arguments, or an old default](a-former-function-passed-on-other-arguments.md) |
+| Wrong answer | [A former primary answered with stale rows](a-former-primary-answered-with-stale-rows.md) |
 | Wrong answer | [A function changed under a new generated column, and its values stayed wrong](a-function-changed-under-a-new-generated-column.md) |
 | Wrong answer | [A function's guard made one statement show half a transfer](a-guard-gave-a-function-its-own-snapshot.md) |
 | Wrong answer | [A gate opened a database that was still being restored](half-restored-database-was-opened.md) |
@@ -492,6 +493,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [A promotion gave a table the readers of another, if their schemas had been swapped](promotion-gave-a-table-the-readers-of-a-swapped-schema.md) |
 | Security | [A promotion lent a user's code any schema that the user mentioned](promotion-lent-any-schema-that-a-user-mentioned.md) |
 | Security | [A promotion let a user of the source into a schema of the replica's own](promotion-opens-a-replicas-schema-to-a-source-user.md) |
+| Security | [A promotion lost the database's read-only default, and exited with 0](a-promotion-lost-the-read-only-default.md) |
 | Security | [A promotion made a grant that was passed on the owner's](a-promotion-changed-a-grants-grantor.md) |
 | Security | [A promotion made a table's grants without its row security](grants-were-made-without-their-row-security.md) |
 | Security | [A promotion ran an ordinary role's function that a superuser's called by name](promotion-runs-a-function-that-a-superusers-calls-by-name.md) |
@@ -629,6 +631,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A failure between two actions put a copy's session out of step for good](a-failed-upkeep-put-a-copys-session-out-of-step.md) |
 | Stop | [A first copy at a new address left the second site behind](a-first-copy-at-a-new-address-left-the-second-site-behind.md) |
 | Stop | [A full disk left ZooKeeper's epochs out of order](a-full-disk-left-zookeepers-epochs-out-of-order.md) |
+| Stop | [A grant to a stand-in stopped the way back](a-stand-ins-grant-stopped-the-way-back.md) |
 | Stop | [A guarded function that builds a row denied a view at the present](a-guard-needed-the-use-of-a-private-schema.md) |
 | Stop | [A head could not redefine a view that has a text column](a-head-could-not-redefine-a-view-with-text.md) |
 | Stop | [A head kept a wrong password after the password file was put right](a-head-kept-a-password-that-had-been-taken-back.md) |
@@ -671,6 +674,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A promotion left out a function that returns a table's rows, if the replica had the same](promotion-keeps-a-function-that-returns-a-former-views-rows.md) |
 | Stop | [A promotion made a new table's deferrable constraint immediate](promotion-made-a-deferred-constraint-immediate.md) |
 | Stop | [A promotion of a replica older than 18 could leave out a parent that has a virtual column](promotion-to-17-trips-over-a-parents-virtual-column.md) |
+| Stop | [A promotion or switchover went ahead with what its dry run had refused](a-promotion-went-ahead-with-what-its-dry-run-refused.md) |
 | Stop | [A promotion stopped behind the fence at every attempt, with no writable database](promotion-stopped-behind-the-fence-at-a-partition-key.md) |
 | Stop | [A promotion that had to take back a change to very many tables ran out of locks](promotion-overflows-the-lock-table.md) |
 | Stop | [A promotion took Tidemark's own login for a writer](own-login-was-taken-for-a-writer.md) |
@@ -717,6 +721,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A superuser's function could not call an extension's revoked function](a-superusers-function-lost-an-extensions-function.md) |
 | Stop | [A switchover closed tables if an ordinary role owned the database](an-ordinary-owner-of-the-database-closed-tables.md) |
 | Stop | [A switchover from 18 to an older release failed at another site's generated column](convert-failed-at-another-sites-generated-column.md) |
+| Stop | [A table owner's `pg_dump` failed after a promotion](a-table-owners-dump-failed-after-a-promotion.md) |
 | Stop | [A table stayed closed if only a virtual column named a user's collation](a-virtual-columns-collation-is-not-followed.md) |
 | Stop | [A table that closed during a sync kept the whole site closed](a-table-that-closed-during-a-sync-closed-the-site.md) |
 | Stop | [A table that had become a view stopped a switchover behind the fence](a-table-that-became-a-view-stopped-a-switchover.md) |
@@ -813,6 +818,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [The first enum stopped a site whose database an ordinary role owned](the-first-enum-stopped-a-database-of-an-ordinary-owner.md) |
 | Stop | [The first sync never ended, because of an index's function](the-first-sync-never-ended-over-an-index-function.md) |
 | Stop | [The key of a displaced table stopped a switchover after a clean dry run](a-displaced-tables-key-stopped-a-switchover.md) |
+| Stop | [The manual's call of `tidemark.create_index()` failed as read-only](the-manuals-create-index-failed-as-read-only.md) |
 | Stop | [The missing library of an unused extension stopped capture](a-missing-library-of-an-unused-extension-stopped-capture.md) |
 | Stop | [The queues' client deadlocked while a bookie started](queue-client-deadlocked-while-a-bookie-started.md) |
 | Stop | [The remembered direction took the primary for a new site](remembered-direction-took-the-primary-for-a-new-site.md) |
@@ -985,6 +991,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [A full stop in a function's comment left its index out](a-full-stop-in-a-comment-left-an-index-out.md) |
 | Status | [A head that was active again said that a pin did not exist](a-head-that-served-again-denied-a-pin.md) |
 | Status | [A new gate listed the first sync's closed tables as closed again](a-new-gate-listed-the-first-syncs-closed-tables.md) |
+| Status | [A new gate reported health before it knew where the source's WAL ends](a-new-gate-reported-health-before-it-knew-the-end-of-the-wal.md) |
 | Status | [A new gate whose first query failed did not name a table that refused](a-failed-probe-counted-as-a-new-gates-first-look.md) |
 | Status | [A new gate's first answers omitted the closed tables of a site with a head](new-gate-omitted-a-heads-closed-tables.md) |
 | Status | [A node that had been frozen or cut off blamed a sound copy](a-node-that-woke-blamed-a-sound-copy.md) |
@@ -1044,6 +1051,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [The status listed a table that only a shard without its rows had renamed](status-listed-a-table-that-a-shard-without-its-rows-had-renamed.md) |
 | Status | [The status missed a table that had opened above the LSN at which its site waited](status-missed-a-table-that-opened-above-a-wait.md) |
 | Status | [The status missed a table that refused on a head where the gate could not publish](status-missed-a-table-on-a-head-that-the-gate-had-lost.md) |
+| Status | [The status was healthy while grants and views did not arrive](the-status-was-healthy-while-definitions-did-not-arrive.md) |
 | Status | [The stop of the source added to a partition's list of triggers](stop-added-to-a-partitions-list-of-triggers.md) |
 | Status | [The stop of the source adds to the list of triggers of a partition without an index](stop-adds-a-trigger-to-a-partition-without-an-index.md) |
 | Status | [While no gate answered, the status could miss a table that refused](status-without-a-gate-misses-a-table-that-refuses.md) |
@@ -1053,6 +1061,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Status | [`check` accepted a head or a copy that was left from before `destroy`](check-accepted-a-head-from-before-destroy.md) |
 | Status | [`check` accepted one database as two copies, and was silent about queues that are stored once](check-missed-redundancy-that-was-none.md) |
 | Status | [`check` named a decoder that had too few walsenders](check-named-a-decoder-that-had-no-walsenders.md) |
+| Status | [`check` passed a source that capture had refused](check-passed-a-source-that-capture-refused.md) |
 | Status | [`check` passed a table that the upgrade refuses](check-passed-a-table-that-the-upgrade-refuses.md) |
 | Status | [`check` said nothing of a lock table that a few readers of a parent would fill](check-did-not-warn-of-a-parents-locks.md) |
 | Status | [`pin()` in an old snapshot succeeded, and kept nothing](a-pin-in-an-old-snapshot-kept-nothing.md) |

@@ -181,7 +181,8 @@ class ContentsTest {
           CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE UNLOGGED TABLE checked AS SELECT 1::positive;
           CREATE UNLOGGED TABLE unused (n positive);
           CREATE EXTENSION tcn; CREATE TABLE part_config AS SELECT 1 AS id; ALTER EXTENSION tcn ADD TABLE part_config;
-          SELECT lo_create(77); GRANT SELECT ON LARGE OBJECT 77 TO clerk_of_contents
+          SELECT lo_create(77); GRANT SELECT ON LARGE OBJECT 77 TO clerk_of_contents;
+          CREATE STATISTICS doubled ON (id * 2) FROM t
           """);
       Database replica = Servers.newDatabase();
       try (Replication replication =
@@ -203,15 +204,25 @@ class ContentsTest {
                   "the rows of unlogged table public.secret_drafts",
                   "the rows of unlogged table public.checked",
                   "the rows of public.part_config, a table of an extension",
-                  "the large objects");
+                  "the large objects",
+                  "a grant on public.t");
           arguments.addAll(accepted);
         }
         assertThat(refusal(replica, "DELETE FROM t")).isNotEmpty();
 
-        // The replica lacks the role, which shows only when the grant is made.
+        // This shows only when the definition is made.
+        replica.execute(
+            """
+            CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'not here'; END $$;
+            CREATE EVENT TRIGGER forbid ON ddl_command_start WHEN TAG IN ('CREATE STATISTICS') EXECUTE FUNCTION forbid();
+            ALTER EVENT TRIGGER forbid ENABLE ALWAYS
+            """);
         String said = finish(cluster.command(arguments.toArray(String[]::new)), 1);
         assertThat(said)
-            .contains("has been promoted, but does not equal the source", "clerk_of_contents");
+            .contains(
+                "has been promoted, but does not equal the source",
+                "not here",
+                "clerk_of_contents");
         assertThat(replica.rows("TABLE t UNION ALL TABLE copied UNION ALL TABLE secret_drafts"))
             .containsExactly("1", "2", "1");
         arguments.addAll(PlannedPromotions.acceptance(said));

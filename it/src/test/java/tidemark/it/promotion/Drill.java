@@ -70,6 +70,12 @@ final class Drill implements AutoCloseable {
   }
 
   void follow(String schema, UnaryOperator<LocalCluster.Builder> settings) {
+    start(schema, settings);
+    servers.stream().skip(1).forEach(site -> awaitFollowing(site.database("bank"), first()));
+  }
+
+  /** The same, without waiting for the sites. */
+  void start(String schema, UnaryOperator<LocalCluster.Builder> settings) {
     first()
         .execute(
             "SET ROLE keeper; CREATE TABLE beats (id serial PRIMARY KEY); "
@@ -80,7 +86,6 @@ final class Drill implements AutoCloseable {
       builder = builder.shape(ClusterShape.SMALL).set("sites.risk.replica", third().uri());
     }
     cluster = settings.apply(builder).start();
-    servers.stream().skip(1).forEach(site -> awaitFollowing(site.database("bank"), first()));
   }
 
   static void awaitFollowing(Database replica, Database primary) {

@@ -18,8 +18,8 @@ import tidemark.node.io.source.objects.SourceRemoval;
 import tidemark.node.io.source.objects.SourceStop;
 
 /**
- * Has a closed source refuse writes table by table, so that it can take connections again. libpq
- * tries a second host only if the first lets it in and says that it is read-only.
+ * Has a closed source refuse writes and queries table by table, so that it can take connections
+ * again. libpq tries a second host only if the first lets it in and says that it is read-only.
  *
  * <p>A closed database admits no one, so it has to be opened before its tables can be altered.
  * Meanwhile {@code session_preload_libraries} names a library that does not exist. That fails every
@@ -138,6 +138,8 @@ public record Seal(DatabaseUri uri) {
       workspace.install();
       workspace.runInOrder(
           Sql.template(Seal.class, "unsealed.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
+      workspace.runInOrder(
+          Sql.template(Seal.class, "seal-reads.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
       session.execute(
           Sql.template(Seal.class, "seal-sequences.sql", Map.of("ours", Workspace.OWN_SCHEMAS)));
       if (!keepsLargeObjects) {

@@ -168,6 +168,9 @@ public final class Workspace {
   void remove() throws SQLException {
     runInOrder(
         "SELECT 'DROP TRIGGER _tm_sealed ON ' || tgrelid::regclass FROM pg_trigger WHERE tgname = '_tm_sealed'");
+    runInOrder(
+        "SELECT 'DROP STATISTICS tidemark_switchover.' || stxname FROM pg_statistic_ext"
+            + " WHERE stxnamespace = to_regnamespace('tidemark_switchover')");
     retire("tidemark_switchover");
     runInOrder(
         "SELECT format('SELECT tidemark.safe_drop(%L, %L)', 'SCHEMA', nspname) FROM pg_namespace"

@@ -1,6 +1,5 @@
 package tidemark.node.command.cli;
 
-import tidemark.node.base.config.ConfigException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -11,6 +10,7 @@ import tidemark.core.Problem;
 import tidemark.core.log.VersionException;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
 import tidemark.node.bootstrap.setup.CheckFindings;
 import tidemark.node.bootstrap.setup.ExistingPathCheck;
 import tidemark.node.role.DataDir;

@@ -11,15 +11,11 @@ import java.util.Set;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.promotion.PromotionPhase;
-import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.command.promote.contents.SourceContents;
 import tidemark.node.command.promote.convert.ConversionPlanner;
 import tidemark.node.command.promote.convert.ConversionSteps;
-import tidemark.node.command.promote.convert.DefinitionChoice;
-import tidemark.node.io.promotion.OwnerCheck;
-import tidemark.node.io.promotion.PromotionReadiness;
 
 /** Makes a promotion's checks and its plan, and changes nothing. */
 public final class DryRun {
@@ -102,10 +98,9 @@ public final class DryRun {
   private void checkSite(Scope scope, ReachableServers reachable) throws Exception {
     ReachableServers.Best best = reachable.best();
     PreFenceChecks checks = new PreFenceChecks(best);
-    Session primary = best.primary().session();
-    DefinitionChoice definitions;
+    ConversionSteps steps;
     if (request.sourceLost()) {
-      definitions = checks.stored();
+      steps = ConversionPlanner.rehearse(best.primary().session(), checks.stored());
       note(() -> checks.beforeFencing(PromotionInputs.withoutQueues()));
       note(
           () ->
@@ -121,23 +116,16 @@ public final class DryRun {
               best.shards().get(0).session(),
               request.config().orElseThrow().selection())
           .ifPresent(problems::add);
-      OwnerCheck.problem(primary).ifPresent(problems::add);
-      PromotionReadiness.missingRoles(primary, PromotionReadiness.granteesOn(source.session()))
-          .ifPresent(problems::add);
       for (SiteServer shard : best.shards()) {
         note(() -> ReplicationDrain.refuseIfStuck(shard.closed(best.resolved().lsn())));
       }
-      definitions = checks.compareWithSource(request.config().orElseThrow(), source, problems);
+      PreFenceChecks.Rehearsal rehearsal = checks.rehearse(request.config().orElseThrow(), source);
+      problems.addAll(rehearsal.problems());
+      steps = rehearsal.steps();
     }
-    ConversionSteps steps = ConversionPlanner.rehearse(primary, definitions);
     leftOut.putAll(steps.omissions());
     if (!request.sourceLost()) {
       leftOut.remove(SourceContents.LARGE_OBJECTS);
-      // The checks know only what the definitions alone leave out.
-      Map<String, String> byThePlan = new LinkedHashMap<>(leftOut);
-      byThePlan.keySet().removeAll(definitions.outline().omissions().keySet());
-      Differences.beforeFencing(byThePlan, request.config().orElseThrow().accepted())
-          .ifPresent(problems::add);
     }
     notes.addAll(steps.notes());
     seconds = ConversionTime.estimate(best, steps, request.applyConnections());

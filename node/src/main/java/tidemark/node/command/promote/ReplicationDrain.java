@@ -68,7 +68,8 @@ final class ReplicationDrain {
     // Again, since a gate may not have known at first where the queues end.
     checkNotBehind(source);
     source.checkIsRead(slot);
-    new PreFenceChecks(reachable.best()).beforeStopping(config, source);
+    PreFenceChecks.beforeStopping(
+        reachable, config, source, () -> awaitWithResyncs(source.endOfWal()));
     hooks.beforeStop();
     awaitWithResyncs(source.endOfWal()); // The checks have taken a while.
     for (int round = 1; ; round++) {

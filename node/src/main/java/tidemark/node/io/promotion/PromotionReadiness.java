@@ -108,11 +108,11 @@ public final class PromotionReadiness {
   }
 
   /** The roles that the source's grants and policies name. */
-  public static List<String> granteesOn(Session source) throws SQLException {
+  private static List<String> granteesOn(Session source) throws SQLException {
     return source.texts(GRANTEES);
   }
 
-  public static Optional<Problem> missingRoles(Session copy, List<String> grantees)
+  private static Optional<Problem> missingRoles(Session copy, List<String> grantees)
       throws SQLException {
     List<String> missing =
         copy.texts(

@@ -16,6 +16,18 @@ BEGIN
   RAISE 'this database is no longer the primary' USING ERRCODE = '25006', DETAIL = 'A switchover is making it a replica.';
 END $$;
 
+-- See seal-reads.sql. It is declared IMMUTABLE so that the planner calls it. Autovacuum has no query.
+CREATE OR REPLACE FUNCTION tidemark_switchover.refuse_read() RETURNS int
+  LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('tidemark.own_session', true) IS DISTINCT FROM 'on' AND current_query() IS NOT NULL THEN
+    RAISE 'this database is no longer the primary, and is not a replica yet' USING ERRCODE = '40001',
+      DETAIL = 'A switchover is making it one.', HINT = 'Use the new primary, or try again.';
+  END IF;
+  RETURN 0;
+END $$;
+GRANT EXECUTE ON FUNCTION tidemark_switchover.refuse_read TO PUBLIC;
+
 CREATE OR REPLACE FUNCTION tidemark_switchover.refuse_new_table() RETURNS event_trigger
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

@@ -155,9 +155,23 @@ BEGIN
   END IF;
 END $$;
 
--- The owner's pg_dump reads every table, also those in which a promotion and a switchover keep their records.
+-- pg_dump reads every table, also those in which a promotion and a switchover keep their records. These can quote rows
+-- and sequences, so beside the database's owner they are shown only to the owners and grantees that could dump all else.
 CREATE FUNCTION tidemark.show_records() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  roles text;
 BEGIN
-  PERFORM tidemark.run(format('GRANT SELECT ON %s TO pg_database_owner', oid::regclass)) FROM pg_class
+  WITH dumped AS MATERIALIZED (
+    SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'p', 'S') AND nspname !~ '^(pg_|information_schema$|tidemark(_|$))'
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))
+  SELECT string_agg(quote_ident(rolname), ', ') INTO roles FROM pg_roles r
+  WHERE rolname = 'pg_database_owner' OR NOT rolsuper AND NOT rolname ^@ 'tidemark_'
+    AND oid IN (SELECT grantee FROM dumped, aclexplode(coalesce(nullif(relacl, '{}'), acldefault('r', relowner))))
+    AND NOT EXISTS (
+      SELECT FROM dumped
+      WHERE NOT has_table_privilege(r.oid, oid, 'SELECT')
+        OR relrowsecurity AND NOT rolbypassrls AND NOT pg_has_role(r.oid, relowner, 'USAGE'));
+  PERFORM tidemark.run(format('GRANT SELECT ON %s TO %s', oid::regclass, roles)) FROM pg_class
   WHERE relnamespace = 'tidemark'::regnamespace AND relname IN ('promotion', 'promotion_step', 'ddl_depth', 'switchover');
 END $$;

@@ -144,7 +144,7 @@ WHERE relkind = 'r' AND (tableoid, oid) IN (SELECT classid, objid FROM pg_depend
 UNION ALL
 -- The gate carries some settings, but may have missed their last change. Of any other there is only the name, since a
 -- value may be a secret. A search path is a list, which a literal would make one name.
-SELECT CASE WHEN NOT is_carried THEN 'UNSUPPORTED' WHEN setrole = 0 THEN 'COMMENT' ELSE 'REVOCATION' END, 0, 0,
+SELECT CASE WHEN NOT is_carried THEN 'UNSUPPORTED' WHEN name = 'default_transaction_read_only' THEN 'REVOCATION' ELSE 'COMMENT' END, 0, 0,
   concat('the database''s setting ', name, ' for ' || nullif(setrole, 0)::regrole),
   CASE WHEN NOT is_carried THEN '' ELSE format(
     'DO %L',
@@ -158,6 +158,5 @@ SELECT CASE WHEN NOT is_carried THEN 'UNSUPPORTED' WHEN setrole = 0 THEN 'COMMEN
 FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting,
   split_part(setting, '=', 1) name, substr(setting, length(name) + 2) value,
   LATERAL (SELECT setrole = 0 AND lower(name) = ANY ({carried_settings}) OR name = 'default_transaction_read_only') carried(is_carried)
--- A whole database is read-only only to keep writers off a source that is being left.
 WHERE datname = current_database()
-  AND (name <> 'default_transaction_read_only' OR setrole <> 0 AND pg_get_userbyid(setrole) <> current_user)
+  AND (name <> 'default_transaction_read_only' OR setrole = 0 OR pg_get_userbyid(setrole) <> current_user)

@@ -20,7 +20,6 @@ import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
-import tidemark.node.io.replica.ReadOnlyDefault;
 import tidemark.node.io.replica.follow.CarriedObjects;
 import tidemark.node.io.replica.layout.SafeDrop;
 
@@ -101,7 +100,9 @@ public final class ConversionPlanner {
   public static ConversionSteps rehearse(Session session, DefinitionChoice definitions)
       throws SQLException {
     ConversionSteps steps = new ConversionSteps(definitions);
-    new ConversionPlanner(session, definitions.outline(), steps).plan(Optional.empty());
+    ConversionPlanner planner = new ConversionPlanner(session, definitions.outline(), steps);
+    planner.plan(Optional.empty());
+    steps.expectToFail(RoleObstacles.on(session, definitions.outline(), planner.rights));
     steps.asCsv(); // Storing them does this too.
     return steps;
   }
@@ -136,7 +137,7 @@ public final class ConversionPlanner {
     steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
     ReplicaRemains remains = new ReplicaRemains(session, promotedTables, readers, steps);
     remains.addSteps();
-    steps.require(ConversionPhase.OPEN, "the read-only default", ReadOnlyDefault.RESET);
+    remains.endReadOnlyDefault();
     sharedSchemas.protectOwnObjects(steps);
     definers.addFirstSteps();
     addFoundation();
@@ -271,7 +272,9 @@ public final class ConversionPlanner {
   }
 
   private void add(Statement statement) {
-    if (sharedSchemas.replace(statement, steps) || privileges.isUnknownHere(statement)) {
+    if (ReplicaRemains.isReadOnlyDefault(statement)
+        || sharedSchemas.replace(statement, steps)
+        || privileges.isUnknownHere(statement)) {
       return;
     }
     String sql = withTheRightRole(statement);

@@ -212,6 +212,10 @@ public final class ConversionStep {
     return phase == ConversionPhase.NEVER && subject.equals(what);
   }
 
+  String subject() {
+    return subject;
+  }
+
   ConversionPhase phase() {
     return phase;
   }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -140,6 +141,13 @@ public final class ConversionSteps {
   /** A part of the {@link #omissions}. */
   public Map<String, String> leftToOperator() {
     return leftToOperator;
+  }
+
+  /** For a rehearsal: the steps with these subjects count as left out, for these reasons. */
+  void expectToFail(Map<String, String> reasons) {
+    for (ConversionStep step : steps) {
+      Optional.ofNullable(reasons.get(step.subject())).ifPresent(step::leaveOut);
+    }
   }
 
   /** The number of the step that is added next. */

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
@@ -13,6 +14,8 @@ import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.definitions.SqlText;
+import tidemark.node.io.replica.ReadOnlyDefault;
+import tidemark.node.io.replica.RestoreExemption;
 
 /** The steps that undo what Tidemark has done to the database itself while it was a replica. */
 final class ReplicaRemains {
@@ -70,8 +73,35 @@ final class ReplicaRemains {
     steps.nextStage();
   }
 
+  /** Whether it sets {@code default_transaction_read_only} for the whole database. */
+  static boolean isReadOnlyDefault(Statement statement) {
+    return statement.subject().equals("the database's setting default_transaction_read_only");
+  }
+
+  /**
+   * The replica's read-only default gives way to the source's own, if that has one. Clients find
+   * the primary by this setting, so it changes only when the tables open.
+   */
+  void endReadOnlyDefault() {
+    Optional<Statement> ofSource =
+        outline.all(Statement.class).stream().filter(ReplicaRemains::isReadOnlyDefault).findAny();
+    steps.require(
+        ConversionPhase.OPEN,
+        "the read-only default",
+        ofSource.isEmpty() ? ReadOnlyDefault.RESET : RestoreExemption.RESET);
+    if (ofSource.isPresent()) {
+      steps.add(ConversionPhase.OPEN, ofSource.get().subject(), ofSource.get().sql());
+      steps.note(
+          "The database has the source's default_transaction_read_only. If that was only to keep writers off the source, reset it with ALTER DATABASE.");
+    }
+  }
+
   /** To come after the old row versions have gone, which may have needed an extension. */
   void addLastSteps() throws SQLException {
+    steps.add(
+        ConversionPhase.TIDY,
+        "the grants to Tidemark's stand-ins",
+        Sql.load(getClass(), "revoke-from-stand-ins.sql"));
     if (isFormerSource()) {
       steps.nextStage();
       dropFormerExtensions(ConversionPhase.TIDY);

@@ -85,7 +85,7 @@ final class StandIns {
           .add(
               ConversionPhase.CONVERT,
               "the ownership of " + role,
-              TableSteps.call("hand_back", role))
+              TableSteps.call("hand_back", role) + "; " + TableSteps.call("show_records"))
           .needs(Fact.ACCEPTED, ConversionSteps.DEFINITIONS);
     }
   }
