@@ -37,6 +37,7 @@
 #include "pgstat.h"
 #include "port/pg_bitutils.h"
 #include "postmaster/bgworker.h"
+#include "postmaster/interrupt.h"
 #include "storage/dsm.h"
 #include "storage/ipc.h"
 #include "storage/latch.h"
@@ -252,6 +253,11 @@ serve(Worker *me)
 
 	while (!pg_atomic_read_u32(&crew->is_dismissed))
 	{
+		if (ConfigReloadPending)
+		{
+			ConfigReloadPending = false;
+			ProcessConfigFile(PGC_SIGHUP);
+		}
 		if (change_state(me, WORKER_CALLED, WORKER_WORKING))
 		{
 			work(me);
@@ -287,6 +293,7 @@ tidemark_worker_main(Datum handle)
 	Worker *me;
 	uint32 workers;
 
+	pqsignal(SIGHUP, SignalHandlerForConfigReload);
 	pqsignal(SIGTERM, die);
 	BackgroundWorkerUnblockSignals();
 

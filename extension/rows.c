@@ -21,6 +21,7 @@
 #include "access/tableam.h"
 #include "access/xact.h"
 #include "executor/executor.h"
+#include "executor/instrument.h"
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
 #include "utils/datum.h"
@@ -28,6 +29,7 @@
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
+#include "utils/timestamp.h"
 
 #include "job.h"
 #include "target.h"
@@ -39,6 +41,12 @@
 
 /* The bytes of rows after which their memory is freed. */
 #define BYTES_AT_ONCE (64 * 1024)
+
+/* A task that took this long for each block that it read has waited for a disk, not for a copy. */
+#define DISK_MICROSECONDS 50
+
+/* Reading ahead hides the wait that shows its use, so it is tried without after this many tasks. */
+#define COLD_TASKS 16
 
 #if PG_VERSION_NUM >= 160000
 #define IsSummarizing(info) ((info)->ii_Summarizing)
@@ -470,6 +478,39 @@ find_by_values(Writer *writer, TupleTableSlot *row, bool repeats_last)
 	MemoryContextDelete(comparison);
 }
 
+/*
+ * Asks the kernel for the pages of the segment's old rows, so that the disk reads many at once.
+ * That takes a second search of the index for each.
+ */
+static void
+read_ahead(Writer *writer)
+{
+	for (uint32 i = 0; i < writer->segment->rows; i++)
+	{
+		ItemPointer place;
+
+		CHECK_FOR_INTERRUPTS();
+		search_index(writer, read_row(writer, true));
+		MemoryContextSwitchTo(writer_memory);
+		place = index_getnext_tid(writer->index_scan, BackwardScanDirection);
+		if (place != NULL)
+			PrefetchBuffer(writer->table, MAIN_FORKNUM, ItemPointerGetBlockNumber(place));
+		MemoryContextSwitchTo(row_memory);
+		MemoryContextReset(row_memory);
+	}
+}
+
+/* Decides whether the next tasks of this table read ahead. */
+static void
+judge_coldness(Target *target, uint64 old_rows, int64 blocks_read, TimestampTz began)
+{
+	if (target->cold_tasks > 0)
+		target->cold_tasks--;
+	else if (target->has_key && old_rows > 1 && blocks_read * 8 >= (int64) old_rows &&
+			 GetCurrentTimestamp() - began >= blocks_read * DISK_MICROSECONDS)
+		target->cold_tasks = COLD_TASKS;
+}
+
 /* ---------- Changing rows ---------- */
 
 static void
@@ -688,12 +729,24 @@ write_segments(const char *bytes, const Segment *segments, uint32 count, Job *jo
 {
 	MemoryContext caller = CurrentMemoryContext;
 	Writer writer = {.job = job, .shared_task = shared_task};
+	int64 blocks_before = pgBufferUsage.shared_blks_read;
+	TimestampTz began = GetCurrentTimestamp();
+	uint64 old_rows = 0;
 	int nest_level;
 
 	name_table_in_errors(segments->table);
 	open_writer(&writer, segments, count);
 	writer.caller = become_owner(writer.target->owner);
 	nest_level = NewGUCNestLevel();
+
+	for (uint32 i = 0; i < count && segments[i].kind <= CHANGE_UPDATE; i++)
+	{
+		old_rows += segments[i].rows;
+		if (writer.target->cold_tasks == 0)
+			continue;
+		begin_segment(&writer, bytes, &segments[i]);
+		read_ahead(&writer);
+	}
 
 	for (uint32 i = 0; i < count; i++)
 	{
@@ -703,6 +756,7 @@ write_segments(const char *bytes, const Segment *segments, uint32 count, Job *jo
 			index_moved_rows(&writer);
 	}
 	close_writer(&writer);
+	judge_coldness(writer.target, old_rows, pgBufferUsage.shared_blks_read - blocks_before, began);
 
 	/* Whatever users' code has set ends here. */
 	AtEOXact_GUC(false, nest_level);

@@ -56,8 +56,8 @@ typedef struct Target
 	bool has_users_code;
 	bool can_be_shared;
 
-	/* Whether its old rows came from disk when this process last looked for some. */
-	bool is_cold;
+	/* For how many more tasks this process reads ahead, because old rows have come from disk. */
+	int cold_tasks;
 } Target;
 
 /* What a table's owner was acting as before. */
