@@ -41,13 +41,13 @@ USUAL_LOCK_TABLE = {"extra": "max_connections = 100\nshared_buffers = 128MB"}
 @expected_to_fail("readers-of-a-parent-fill-the-lock-table", fails_with=r"readers get .*53200")
 @case(source=USUAL_LOCK_TABLE, replica=USUAL_LOCK_TABLE)
 def readers_of_a_parent_fill_the_lock_table(rig):
-    """A year of daily partitions. Forty transactions each look up one row by its key."""
+    """A year of daily partitions. Forty transactions each look up one row by its key, in a join."""
     rig.source.sql("CREATE TABLE events (id int, day int, v int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day); CREATE INDEX ON events (v);"
                    + "".join(f"CREATE TABLE events_{day} PARTITION OF events FOR VALUES FROM ({day}) TO ({day + 1});" for day in range(365)))
     rig.follow("INSERT INTO events VALUES (5, 5, 5)")
     with contextlib.ExitStack() as stack:
         for reader in [stack.enter_context(contextlib.closing(session(rig.replica))) for _ in range(40)]:
-            answer = attempt(reader, "BEGIN; SELECT v FROM events WHERE id = 5 AND day = 5")
+            answer = attempt(reader, "BEGIN; SELECT v FROM events JOIN (VALUES (5)) wanted(id) USING (id) WHERE day = 5")
             assert answer == [(5,)], f"readers get {answer}"
 
 

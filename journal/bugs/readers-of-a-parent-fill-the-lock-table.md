@@ -9,7 +9,8 @@ The source answered all, with 148 locks. The replica gave seven of them 53200 (`
 
 **Cause.** A parent is a view over all its partitions, so none is pruned before it is locked. Each has three tables and their indexes: about 2,600 locks for each reader.
 
-**Why it is open.** [`check` now warns](check-did-not-warn-of-a-parents-locks.md), and nothing else was built. Tidemark makes no server but the demo's, so it cannot choose the setting. PostgreSQL locks every table that a view names before it plans, so the parent would have to be a partitioned table, which is another layout.
+**Why it is open.** On a single server, a query of the parent alone that compares its key now [locks a few partitions](../partitions-for-readers.md#a-tree-of-groups), so the case has become a join. That, and any query on a head, still locks all.
+[`check` warns](check-did-not-warn-of-a-parents-locks.md). Tidemark makes no server but the demo's, so it cannot choose the setting. PostgreSQL locks every table that a view names before it plans, so the parent would have to be a partitioned table, which is another layout.
 
 **How to avoid it.** Read the partition by its name. Or raise `max_locks_per_transaction` on the replica, to the value that `check` names.
 
