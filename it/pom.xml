@@ -76,6 +76,11 @@
       <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-commons</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Drives the system's Chromium. -->
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>

@@ -8,6 +8,7 @@ import tidemark.core.log.EncodedChanges.Span;
  * A view of encoded changes of one savepoint, with one span for each channel, lowest first. In its
  * array, a header is followed by the spans' index and then by their bytes.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Its buffer always wraps a whole array.
 public final class SplitChanges {
   /** The number of spans, the number of changes, and their size. */
   private static final int HEADER_BYTES = 12;

@@ -121,6 +121,7 @@ final class Trial {
       checks = checker.finish(end, STALL);
     } catch (FellBehind behind) {
       tell(behind.getMessage());
+      System.err.println(replicator.logTails());
       checks = checker.abandon(behind.getMessage());
     }
     return new Result(
@@ -407,7 +408,6 @@ final class Trial {
         movedAt = now;
       }
       if (now - movedAt > STALL.toNanos()) {
-        System.err.println(replicator.logTails());
         return Optional.of("stalled at %s, and has not reached %s".formatted(reached, goal));
       }
       if (now - began > catchUp.toNanos()) {

@@ -166,7 +166,7 @@ final class DatumReader {
 
   /** The lowest bit that is set lies in the first byte below the bound, which is at most 128. */
   private static long below(long word, int bound) {
-    return (word - bound * ONES) & ~word & (0x80 * ONES);
+    return (word - bound * ONES) & ~word & (ONES << 7);
   }
 
   /** Decompresses the rest, and returns what {@link Lz4Decompressor#decompress} does. */
