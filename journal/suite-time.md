@@ -59,3 +59,64 @@ Limiting Maven's own JVM to the first-tier compiler halved the build's processor
 At `50e07f08`, all integration classes but three passed on virtual machines of two cores, split over eight of them: 509 tests in 5,798 s altogether. `ArchiveTest`, `PageTest` and `AlertsTest` need
 the archive, Chromium and `promtool`, and passed on two cores of a larger machine. So did `mvn test`, in 3 min 36 s beside other work. No single `mvn verify` has been run on two cores from start to end.
 The three rounds before that one found [four causes of failure](checking-the-tests.md#tests-that-failed-now-and-then), besides messages that had been reworded.
+
+## The third attempt
+With 1,713 integration tests, `.ci/run` took 43 minutes of 32 cores, and a race failed some test in most runs. The goal is 30 minutes, with every test kept.
+
+**Method.** All figures are from a machine that other work kept busy, where repeats differ by up to 20%. *The sample* is every method outside `disks` and `upgrade` whose name hashes to 3 modulo 24: 59 tests.
+*One replication* is a `run` that syncs one table and follows an update and a schema change. Times are processor time unless they say otherwise.
+
+| Share of the sample (`perf`) | |
+|---|---|
+| PostgreSQL, a third of it in the kernel and mostly page faults of new backends | 28% |
+| The JIT compilers | 21% |
+| Nodes' threads that warm libraries up | 12% |
+| The JVMs' main threads | 7% |
+| ZooKeeper's network threads, with their TLS handshakes | 4% |
+| Any other kind of thread | About 2% or less |
+
+So three quarters are JVMs that have just started. One replication cost 8 s in the node and 3 s in PostgreSQL, which served 100 sessions. No statement stands out.
+Afterwards **an idle replicator costs 0.3 cores, and its servers 0.1:** some sixty threads wake 10 to 140 times a second, and none takes over 0.03 cores except the compilers. A test that waits is not free.
+
+| Change | What it gains by itself |
+|---|---|
+| Nodes and commands start threads for two cores (`Jvm.CHEAP`) | One replication on 32 cores: 9.2 and 8.7 → 6.8 and 6.5 s in the node. With four it was 7.1 s |
+| All of them do without the optimizing compiler, also those of the 27 classes that build their own cluster, and of the open bugs' cases | One replication without an archive: 19 → 10 s |
+| Netty no longer loads Bouncy Castle's provider, which tests itself. Users' nodes gain that too | 1,455 → 135 classes from its signed jar, which no archive can hold. The warming threads fell from 10% to 3% of one replication |
+| The archive also has the classes of `status`, `verify` and `promote` | Not measured |
+| Each test has its own servers (`ServerScopes`) | Not measured, since only a whole run shows what the shared ones cost: each decoder read all tests' WAL, and no database, role or WAL segment was ever removed |
+| `.ci/run` keeps the servers' folders in memory | One replication: 2.6 → 2.3 s in PostgreSQL. No test waits for a disk that others fill |
+| Tests are admitted by cores (`Admission`): two each, three for a scenario, four for the bench, the demo and the fuzzer, and more tests while cores are idle | Only as part of a whole run |
+| The open bugs' cases run beside the compiler and the unit tests, and `node`'s unit tests in one JVM for every four cores | The same |
+| All but the last, with the removal of the rehearsal of schema changes | The sample: 2,054 → 1,480 s, both with the making of the archive |
+
+| Tried, and left out | One replication, in the node |
+|---|---|
+| Java 25 with an AOT cache | 7.1 to 7.6 s, against 7.8 on Java 17 with the archive. The suite would no longer test the oldest Java |
+| No verification of bytecode; the serial collector; huge pages | 6.5, 6.3 and 6.7 s, against 6.5 |
+| Ten times the threshold for compiling; less inlining | 7.2 and 6.9 s |
+| Larger steps for `malloc`, or huge pages for it | No gain in PostgreSQL either |
+
+**Not built.**
+- Commands inside the tests' JVM. A process has one `TlsIdentity`, and ZooKeeper's client reads its keys from system properties, so two clusters cannot be reached at once. Commands also print to `System.out` in some seventy places.
+- More classes that share one replicator. It is the largest gain left, at 9 s a test, but each test has to be rewritten for it by hand.
+- `UnnotedCommitTest` still stages its commit in a loop. A point that holds the note would also hold the look that passes the commit on, and one that skips it could miss a note that is under way.
+
+**Wrong guesses.** We expected the warming threads to be the rehearsal; most of it was the self-test. We then blamed Netty's OpenSSL for loading it, but ZooKeeper's TLS server does. And `perf record` of a process tree at 99 Hz saw only 1,305 of 2,054 s, so a second profile was taken of whole cores. It had the same shape.
+
+### Injection points
+`InjectionPoints` holds a thread at a named place, or switches a heuristic off, while a file of that name exists. Files need no port, and work across restarts and for commands. We considered a setting, which users could copy, and
+a service on the tests' class path, whose search opens every jar at each start.
+
+Two heuristics are now off in a `Replication`: taking a role from a slow node, and leaving a head with a spare after 1.5 s of silence. The scenarios keep both. The move from a head whose *fastest* commit takes 250 ms stays on, since it is decided in `core`, and load alone should not trigger it.
+
+### Changed tests
+No assertion was changed or removed.
+
+| Tests | Change |
+|---|---|
+| All that call `Servers.newDatabase` | Their server has 300 connections, 100 slots and 64 MB of buffers, and no other test's traffic. They no longer meet other databases' WAL by chance |
+| All that start a `Replication` | No role moves for slowness. No integration test outside the scenarios asked for that |
+| Those with two heads and no proxies | The gate waits a minute for a head, and not 1.5 s |
+| `OneMachineTest.aHeadThatFreezes…`, `LostCopyOrHeadTest.aHeadAnswersWhile…` and `.aLostHeadLeaves…`, `KnownTablesTest`, `ReadersWithoutAGateTest` with two heads | They ask for the 1.5 s, as before |
+| `FreedColumnsTest`, `PartialDumpTest`, `DdlBacklogTest` | They lock the gate's row under `READ COMMITTED`, as `KnownTablesTest` has since it lost that race |

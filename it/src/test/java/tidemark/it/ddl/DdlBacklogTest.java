@@ -2,6 +2,7 @@ package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.OpenTransaction.HOLD_PUBLISHING;
 import static tidemark.it.fixture.Replication.eventually;
 
 import java.sql.SQLException;
@@ -119,8 +120,7 @@ class DdlBacklogTest {
       }
     }
     // Nothing is published while this row is locked, so all can still be reverted.
-    try (OpenTransaction holder =
-        OpenTransaction.on(replica, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")) {
+    try (OpenTransaction holder = OpenTransaction.on(replica, HOLD_PUBLISHING)) {
       finish(replication.cluster().command("resume"), 0);
       eventually(
           () ->

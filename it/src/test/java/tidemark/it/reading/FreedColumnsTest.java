@@ -2,6 +2,7 @@ package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.OpenTransaction.HOLD_PUBLISHING;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
@@ -35,8 +36,6 @@ class FreedColumnsTest {
       "CREATE TYPE notes AS ENUM ('a'); CREATE TYPE memos AS (n int); CREATE TABLE heir (a notes, b memos)";
 
   /** Nothing is published while this row is locked. */
-  private static final String HOLD = "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE";
-
   private static final int TABLES = 30;
 
   private static final String RETRY = "40001";
@@ -50,7 +49,7 @@ class FreedColumnsTest {
       replica.execute(
           "GRANT SELECT ON notes TO pg_checkpoint; CREATE VIEW mine AS SELECT id FROM notes");
       OpenTransaction reader;
-      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD)) {
+      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD_PUBLISHING)) {
         change(replication, "ALTER TABLE notes DROP note; ALTER TABLE parts DROP gone");
         change(replication, "ALTER TABLE notes RENAME size TO length");
         change(replication, "ALTER TABLE memos DROP memo");
@@ -91,7 +90,7 @@ class FreedColumnsTest {
     try (Replication replication = Replication.of(NOTES)) {
       Database replica = replication.replica();
       replication.catchUp();
-      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD)) {
+      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD_PUBLISHING)) {
         change(replication, "ALTER TABLE notes DROP note");
         try (OpenTransaction locker =
             OpenTransaction.on(replica, "BEGIN; LOCK notes IN SHARE UPDATE EXCLUSIVE MODE")) {
@@ -112,7 +111,7 @@ class FreedColumnsTest {
     try (Replication replication = Replication.of(NOTES)) {
       Database replica = replication.replica();
       replication.catchUp();
-      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD)) {
+      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD_PUBLISHING)) {
         change(replication, "DROP TABLE notes");
         change(replication, "DROP TABLE memos; " + TYPES_OF_THOSE_NAMES);
         assertThat(refusal(replica, "SELECT note, memo FROM notes, memos")).isEqualTo(RETRY);
@@ -132,7 +131,7 @@ class FreedColumnsTest {
     try (Replication replication = Replication.of(NOTES)) {
       Database replica = replication.replica();
       replication.catchUp();
-      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD);
+      try (OpenTransaction holder = OpenTransaction.on(replica, HOLD_PUBLISHING);
           OpenTransaction old =
               OpenTransaction.on(replica, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")) {
         change(replication, "ALTER TABLE notes DROP note; ALTER TABLE memos RENAME TO letters");

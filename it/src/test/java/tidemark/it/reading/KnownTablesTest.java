@@ -3,6 +3,7 @@ package tidemark.it.reading;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.OpenTransaction.HOLD_PUBLISHING;
 import static tidemark.it.fixture.Replication.TIMEOUT;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
@@ -27,10 +28,6 @@ import tidemark.lab.rig.Site;
 
 /** A server that is not serving refuses with 40001. It does not deny that a table exists. */
 class KnownTablesTest {
-  /** A head's default level would fail if the gate updated the row meanwhile. */
-  private static final String HOLD =
-      "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM tidemark.consistent FOR UPDATE";
-
   private static final String SCHEMA =
       "CREATE TYPE mood AS ENUM ('up'); CREATE TABLE t (k int PRIMARY KEY, m mood)";
 
@@ -241,7 +238,7 @@ class KnownTablesTest {
       Database replica = replication.replica();
       replication.assertSameAfter(
           "CREATE TABLE doomed (k int); CREATE TABLE reused (k int); CREATE TABLE typed (k int)");
-      assertThat(state(holder, HOLD)).isEmpty();
+      assertThat(state(holder, HOLD_PUBLISHING)).isEmpty();
 
       source.execute("DROP TABLE doomed, reused, typed; ALTER TABLE t RENAME TO u");
       eventually(() -> assertThat(refusal(replica, "TABLE u")).isEqualTo("40001"));
@@ -273,7 +270,7 @@ class KnownTablesTest {
       Database replica = replication.replica();
       replication.assertSameAfter("CREATE TABLE cards (k int); CREATE TABLE other (k int)");
       replica.execute("CREATE ROLE clerk; GRANT SELECT, SELECT (k) ON cards, other TO clerk");
-      assertThat(state(holder, HOLD)).isEmpty();
+      assertThat(state(holder, HOLD_PUBLISHING)).isEmpty();
       replication.source().execute("ALTER TABLE cards RENAME TO passes");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
 
@@ -297,7 +294,7 @@ class KnownTablesTest {
       Database replica = replication.replica();
       replication.catchUp();
       assertThat(state(user, "BEGIN; CREATE TABLE mine (k int)")).isEmpty();
-      assertThat(state(holder, HOLD)).isEmpty();
+      assertThat(state(holder, HOLD_PUBLISHING)).isEmpty();
       replication.source().execute("ALTER TABLE t RENAME TO u");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
 
@@ -322,7 +319,7 @@ class KnownTablesTest {
         Connection holder = replication.replica().connect()) {
       Database replica = replication.replica();
       replication.assertSameAfter("CREATE TABLE secret (k int)");
-      assertThat(state(holder, HOLD)).isEmpty();
+      assertThat(state(holder, HOLD_PUBLISHING)).isEmpty();
       replication.source().execute("DROP TABLE secret");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
       replica.execute(

@@ -2,6 +2,7 @@ package tidemark.it.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.OpenTransaction.HOLD_PUBLISHING;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.reading.Sharded.ITEMS;
 
@@ -121,7 +122,7 @@ class PartialDumpTest {
         Statement hold = holder.createStatement()) {
       replication.catchUp();
       Database replica = replication.replica();
-      hold.execute("BEGIN; SELECT FROM tidemark.consistent FOR UPDATE");
+      hold.execute(HOLD_PUBLISHING);
       source.execute("ALTER TABLE items RENAME TO things");
       eventually(() -> assertThat(replica.rows("TABLE tidemark_data.freed_names")).isNotEmpty());
 
