@@ -261,6 +261,18 @@ public interface Source {
     void take(int place, byte[] bytes, int from, int to) throws IOException;
   }
 
+  /**
+   * Joins a stream's rounds and capture's flushes into one timer. With a timer each, a commit would
+   * wait for half of both intervals.
+   */
+  interface Pace {
+    /** How far apart the flushes should be at present. For any thread. */
+    long intervalNanos();
+
+    /** The stream has given all that it has, and is about to wait. For the reading thread. */
+    void roundEnded();
+  }
+
   /** The WAL from some LSN on. For one thread only, unless a method says otherwise. */
   interface Stream {
     /**
@@ -277,6 +289,9 @@ public interface Source {
 
     /** From now on it may give {@link tidemark.core.source.WalEvent.Rows}, by the latest router. */
     default void splitAhead(Supplier<Router> router) {}
+
+    /** From now on a stream that gives its commits in rounds keeps them in step with the flushes. */
+    default void keepPace(Pace pace) {}
 
     /** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */
     default void requestKeepalive() throws IOException, SQLException {}

@@ -116,7 +116,9 @@ final class EventQueue {
       return next;
     }
 
-    boolean isExhausted() {
+    boolean isDrained() { return draining == null && isEmpty(); }
+
+boolean isExhausted() {
       return draining == null && hasEnded();
     }
   }
@@ -174,7 +176,9 @@ final class EventQueue {
     notifyAll();
   }
 
-  private synchronized boolean hasEnded() {
+  private synchronized boolean isEmpty() { return batches.isEmpty(); }
+
+private synchronized boolean hasEnded() {
     return ended && batches.isEmpty();
   }
 
