@@ -290,7 +290,9 @@ public interface Source {
     /** From now on it may give {@link tidemark.core.source.WalEvent.Rows}, by the latest router. */
     default void splitAhead(Supplier<Router> router) {}
 
-    /** From now on a stream that gives its commits in rounds keeps them in step with the flushes. */
+    /**
+     * From now on a stream that gives its commits in rounds keeps them in step with the flushes.
+     */
     default void keepPace(Pace pace) {}
 
     /** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */

@@ -194,10 +194,13 @@ final class WalRereader implements Source.Stream {
 
   @Override
   public void splitAhead(Supplier<Router> router) {
-    stream.splitAhead(router); }
+    stream.splitAhead(router);
+  }
 
-@Override
-public void keepPace(Source.Pace pace) { stream.keepPace(pace); }
+  @Override
+  public void keepPace(Source.Pace pace) {
+    stream.keepPace(pace);
+  }
 
   @Override
   public void release(Lsn lsn) throws IOException, SQLException {

@@ -116,9 +116,11 @@ final class EventQueue {
       return next;
     }
 
-    boolean isDrained() { return draining == null && isEmpty(); }
+    boolean isDrained() {
+      return draining == null && isEmpty();
+    }
 
-boolean isExhausted() {
+    boolean isExhausted() {
       return draining == null && hasEnded();
     }
   }
@@ -176,9 +178,11 @@ boolean isExhausted() {
     notifyAll();
   }
 
-  private synchronized boolean isEmpty() { return batches.isEmpty(); }
+  private synchronized boolean isEmpty() {
+    return batches.isEmpty();
+  }
 
-private synchronized boolean hasEnded() {
+  private synchronized boolean hasEnded() {
     return ended && batches.isEmpty();
   }
 
