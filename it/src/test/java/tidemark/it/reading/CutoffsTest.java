@@ -184,11 +184,7 @@ class CutoffsTest {
         Replication.of("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (1)")) {
       replication.catchUp();
       replication.run().pause();
-      // The source does not refuse a cut-off for what follows the call.
-      replication
-          .source()
-          .execute(
-              "SELECT tidemark_cutoff.create('inside'); ALTER TABLE loans ALTER id TYPE int8 USING id + 1");
+      createCutoffThatLacksLoans(replication.source());
       ChildProcess command;
       try (OpenTransaction writer =
           OpenTransaction.on(replication.source(), "BEGIN; UPDATE loans SET id = id + 1")) {
@@ -223,9 +219,8 @@ class CutoffsTest {
       String storage = Copies.currentTable(first, "log");
       try (OpenTransaction stall =
           OpenTransaction.on(first, "BEGIN; LOCK " + storage + " IN SHARE MODE")) {
-        source.execute(
-            "INSERT INTO log VALUES (1)",
-            "SELECT tidemark_cutoff.create('inside'); ALTER TABLE loans ALTER id TYPE int8 USING id + 1");
+        source.execute("INSERT INTO log VALUES (1)");
+        createCutoffThatLacksLoans(source);
         replication.awaitRows(replication.replica(), "SELECT name FROM tidemark.cutoffs", "inside");
 
         assertThat(finish(replication.cluster().command("cutoff", "list"), 0))
@@ -399,6 +394,18 @@ class CutoffsTest {
       batch.execute("COMMIT");
     }
     return source.value(BOOKS);
+  }
+
+  /** The source does not see what others commit after the call. The lock holds the resync off. */
+  private static void createCutoffThatLacksLoans(Database source) throws SQLException {
+    String rewrite =
+        "BEGIN; ALTER TABLE loans ALTER id TYPE int8 USING id + 1; COMMIT AND CHAIN; LOCK loans";
+    try (OpenTransaction closing =
+            OpenTransaction.on(source, "BEGIN; SELECT tidemark_cutoff.create('inside')");
+        OpenTransaction migration = OpenTransaction.on(source, rewrite)) {
+      closing.execute("COMMIT");
+      migration.execute("ROLLBACK");
+    }
   }
 
   private static void awaitUndo(Pairing.Running running, int versions) {
