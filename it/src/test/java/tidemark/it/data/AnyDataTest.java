@@ -1,5 +1,7 @@
 package tidemark.it.data;
 
+import tidemark.it.fixture.RealTables;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.contents;
 
@@ -53,21 +55,26 @@ class AnyDataTest {
   void theReplicaHoldsWhatTheSourceHolds(Pairing pairing) throws SQLException {
     // A server of its own, since a transaction is held open.
     try (Postgres server = Servers.small(pairing.from)) {
-      Database source = server.createDatabase("source");
-      source.execute("CREATE TABLE ballast (filler text)");
-      for (Script script : SCRIPTS) {
-        for (String telling : List.of("stepwise", "batched", "streamed")) {
-          source.execute(
-              "CREATE SCHEMA " + telling + "_" + script.name(),
-              script.in(telling, script.beginning()));
-        }
-      }
+      Database source = withAllScripts(server);
       try (Pairing.Running running = pairing.start(source, pairing::withItsDecoder)) {
         running.replication().assertSame();
         tellStepwise(running.replication());
         tellBatched(running.replication());
-        tellStreamed(running, pairing);
+        tellStreamed(running, pairing.hasPhysicalDecoder());
       }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"V15, V18", "V18, V15"})
+  void soDoRealTables(Postgres.Version from, Postgres.Version to) throws SQLException {
+    try (Postgres server = Servers.small(from);
+        RealTables site = RealTables.of(withAllScripts(server), to, cluster -> cluster)) {
+      site.replication().assertSame();
+      tellStepwise(site.replication());
+      tellBatched(site.replication());
+      tellStreamed(site.running(), true);
     }
   }
 
@@ -99,6 +106,19 @@ class AnyDataTest {
     }
   }
 
+  private static Database withAllScripts(Postgres server) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE ballast (filler text)");
+      for (Script script : SCRIPTS) {
+        for (String telling : List.of("stepwise", "batched", "streamed")) {
+          source.execute(
+              "CREATE SCHEMA " + telling + "_" + script.name(),
+              script.in(telling, script.beginning()));
+        }
+      }
+    return source;
+  }
+
   private static void tellStepwise(Replication replication) {
     Database source = replication.source();
     for (Script script : SCRIPTS) {
@@ -127,7 +147,7 @@ class AnyDataTest {
    * All the scripts in one transaction, which is staged on the replica. A walsender sends it only
    * at its commit.
    */
-  private static void tellStreamed(Pairing.Running running, Pairing pairing) throws SQLException {
+  private static void tellStreamed(Pairing.Running running, boolean awaitsStaged) throws SQLException {
     Replication replication = running.replication();
     try (Connection connection = replication.source().connect();
         Statement open = connection.createStatement()) {
@@ -137,7 +157,7 @@ class AnyDataTest {
       }
       open.execute(BALLAST + "; " + BALLAST);
       replication.assertSame();
-      if (pairing.hasPhysicalDecoder()) {
+      if (awaitsStaged) {
         running.awaitStaged();
       }
       open.execute("COMMIT");

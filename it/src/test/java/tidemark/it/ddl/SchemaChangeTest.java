@@ -1,5 +1,7 @@
 package tidemark.it.ddl;
 
+import tidemark.it.fixture.RealTables;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.ddl.SchemaChanges.SCHEMA;
 import static tidemark.it.ddl.SchemaChanges.assertAlike;
@@ -93,6 +95,22 @@ class SchemaChangeTest {
           pairing.start(source, cluster -> cluster.accept("type:public.seg", "type:other.seg"))) {
         running.replication().assertSame();
         play(script, running);
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"schema-changes.sql, V15, V18", "rare-schema-changes.sql, V18, V15"})
+  void soAreAllOnRealTables(String resource, Postgres.Version from, Postgres.Version to) {
+    List<String> script = script(resource);
+    try (Postgres server = Servers.small(from)) {
+      Database source = server.createDatabase("source");
+      source.execute(script.get(0));
+      try (RealTables site =
+          RealTables.of(source, to, cluster -> cluster.accept("type:public.seg", "type:other.seg"))) {
+        site.replication().assertSame();
+        play(script, site.running());
       }
     }
   }

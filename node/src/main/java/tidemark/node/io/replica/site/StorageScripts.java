@@ -21,7 +21,9 @@ public interface StorageScripts {
   }
 
   /** Frees the names that readers use. The scripts may run in parallel. */
-  List<String> clearing(Session session, Catalog held) throws SQLException;
+  default List<String> clearing(Session session, Catalog held) throws SQLException {
+    return List.of();
+  }
 
   /** Removes the rows of earlier attempts, but for those of the {@code kept} tables. */
   List<String> removals(Session session, Set<Integer> kept) throws SQLException;

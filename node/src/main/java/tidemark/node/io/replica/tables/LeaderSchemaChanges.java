@@ -1,5 +1,10 @@
 package tidemark.node.io.replica.tables;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.TableFailureException;
+import tidemark.core.Problem;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,22 +41,26 @@ final class LeaderSchemaChanges implements LeaderSchema {
   private final ReaderEviction eviction;
   private final DefinitionFollower definitions;
   private final int mostRelations;
+  private final boolean waitsForClosedTables;
   private TableMigrator migrator;
+  private Set<Integer> committedQuarantine = Set.of();
   private volatile Map<Integer, TargetTable> targets = Map.of();
   private volatile Optional<String> currentChange = Optional.empty();
 
-  LeaderSchemaChanges(Session session, ReaderEviction eviction, DefinitionFollower definitions)
+  LeaderSchemaChanges(Session session, ReaderEviction eviction, DefinitionFollower definitions, boolean waitsForClosedTables)
       throws SQLException {
     this.session = session;
     this.eviction = eviction;
     this.definitions = definitions;
+    this.waitsForClosedTables = waitsForClosedTables;
     mostRelations = LockBudget.tablesOnCopy(session);
   }
 
   @Override
   public SiteSchema load() throws SQLException {
     migrator = new TableMigrator(session);
-    return reached();
+    committedQuarantine = idsOf(migrator.quarantined());
+    return reached(quarantined());
   }
 
   @Override
@@ -70,11 +79,29 @@ final class LeaderSchemaChanges implements LeaderSchema {
       }
     }
     pastReaders(() -> migrator.make(changes, reports.toString()));
-    return reached();
+    List<QuarantinedRelation> quarantined = quarantined();
+    // A site that waits commits this only with the table's resync. But no resync is requested
+    // before the gate sees a quarantine, so the caller has to commit one first.
+    for (QuarantinedRelation each : waitsForClosedTables ? quarantined : List.<QuarantinedRelation>of()) {
+      if (!each.isNew() && !committedQuarantine.contains(each.id())) {
+        throw new TableFailureException(each.id(), each.since().lsn(), List.of(new Problem("a schema change has failed", each.error(), "")));
+      }
+    }
+    return reached(quarantined);
+  }
+
+  private List<QuarantinedRelation> quarantined() throws SQLException {
+    return migrator.quarantined().isEmpty()
+        ? List.of()
+        : new LastWholeRows(session).quarantined().stream().filter(QuarantinedRelation::isInForce).toList();
+  }
+
+  private static Set<Integer> idsOf(List<QuarantinedRelation> relations) {
+    return relations.stream().map(QuarantinedRelation::id).collect(Collectors.toSet());
   }
 
   /** A row has the table's columns in the replica's order, without the generated ones. */
-  private SiteSchema reached() throws SQLException {
+  private SiteSchema reached(List<QuarantinedRelation> quarantined) {
     Map<Integer, TargetTable> now = new HashMap<>();
     Map<Integer, TargetTable> before = targets;
     migrator
@@ -87,12 +114,7 @@ final class LeaderSchemaChanges implements LeaderSchema {
                         ? before.get(id)
                         : TargetTable.of(oid)));
     targets = now;
-    return new SiteSchema(
-        migrator.source(),
-        migrator.quarantined().isEmpty()
-            ? List.of()
-            : new LastWholeRows(session)
-                .quarantined().stream().filter(it -> it.isInForce()).toList());
+    return new SiteSchema(migrator.source(), quarantined);
   }
 
   @Override
@@ -125,6 +147,7 @@ final class LeaderSchemaChanges implements LeaderSchema {
   public void committed() {
     definitions.committed();
     migrator.committed();
+    committedQuarantine = idsOf(migrator.quarantined());
     eviction.succeeded();
     currentChange = Optional.empty();
   }

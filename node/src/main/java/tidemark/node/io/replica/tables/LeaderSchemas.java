@@ -47,8 +47,10 @@ public final class LeaderSchemas {
 
   private final ReaderEviction eviction;
   private final DefinitionFollower definitions;
+  private final boolean waitsForClosedTables;
 
   public LeaderSchemas(Scope scope, Config config, Copy copy, long queues, Connector connector) {
+    waitsForClosedTables = config.site(copy.site()).waitsForClosedTables();
     Database database = Database.replica(copy.uri());
     eviction = new ReaderEviction(database, config.apply().evictAfter());
     definitions =
@@ -60,6 +62,6 @@ public final class LeaderSchemas {
   }
 
   public LeaderSchema on(Session leader) throws SQLException {
-    return new LeaderSchemaChanges(leader, eviction, definitions);
+    return new LeaderSchemaChanges(leader, eviction, definitions, waitsForClosedTables);
   }
 }

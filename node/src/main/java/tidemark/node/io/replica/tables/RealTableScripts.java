@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.tables;
 
+import tidemark.node.base.postgres.Sql;
 import static java.util.stream.Collectors.joining;
 
 import java.sql.SQLException;
@@ -16,30 +17,24 @@ import tidemark.node.io.replica.site.StorageScripts;
 /** Creates real tables before a sync. They are attached while they are empty, and need no scan. */
 final class RealTableScripts implements StorageScripts {
   @Override
-  public List<String> clearing(Session session, Catalog held) throws SQLException {
-    return session.texts(
-        "SELECT format('SELECT tidemark_data.discard_rows(%L, false)', id) FROM tidemark_data.real_table");
-  }
-
-  /** The server needs room for the new rows now. What is left empty here is dropped later. */
-  @Override
   public List<String> removals(Session session, Set<Integer> kept) throws SQLException {
     return session.texts(
-        "SELECT format('TRUNCATE ONLY %s', relation) FROM tidemark_data.retired_table WHERE pg_relation_size(relation) > 0");
+        Sql.load(getClass(), "removals.sql"), (Object) kept.stream().mapToInt(Integer::intValue).toArray());
   }
 
   @Override
   public Map<Integer, String> tables(Session session, Catalog held, Set<Integer> kept)
       throws SQLException {
-    return creations(held, TablesLayout.hasVirtualColumns(session));
+    return creations(held, kept, TablesLayout.hasVirtualColumns(session));
   }
 
-  static Map<Integer, String> creations(Catalog held, boolean hasVirtualColumns) {
+  static Map<Integer, String> creations(Catalog held, Set<Integer> kept, boolean hasVirtualColumns) {
     RealSchema schema = new RealSchema(held);
     Map<Integer, String> scripts = new LinkedHashMap<>();
-    schema
-        .ids()
-        .forEach(id -> scripts.put(id, SchemaScript.creation(schema.get(id), hasVirtualColumns)));
+    for (int id : schema.ids()) {
+      RealTable table = schema.get(id);
+      scripts.put(id, kept.contains(id) ? SchemaScript.closure(table) : SchemaScript.creation(table, hasVirtualColumns));
+    }
     return scripts;
   }
 

@@ -105,10 +105,14 @@ final class SchemaScript {
                     Sql.literal(source.schema()),
                     Sql.literal(source.name()),
                     Sql.literal(table.createStatement(hasVirtualColumns))),
-            table.isClosed() ? function("set_closed", table, "true") : "",
+            table.isClosed() ? closure(table) : "",
             table.rowSecurity().isEmpty() ? "" : rowSecurity(table))
         .filter(each -> !each.isEmpty())
         .collect(joining(";\n"));
+  }
+
+  static String closure(RealTable table) {
+    return function("set_closed", table, Boolean.toString(table.isClosed()));
   }
 
   static String attachment(RealTable child, int parent) {
@@ -302,7 +306,7 @@ final class SchemaScript {
       add(table, "ALTER TABLE ONLY %s %s".formatted(Sql.name(table.source()), action));
     }
     if (table.isClosed() != old.isClosed()) {
-      call("set_closed", table, Boolean.toString(table.isClosed()));
+      add(table, closure(table));
     }
     if (!table.rowSecurity().equals(old.rowSecurity())) {
       add(table, rowSecurity(table));

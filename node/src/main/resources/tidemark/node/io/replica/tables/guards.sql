@@ -1,7 +1,7 @@
 -- How the extension's guards learn what the bookkeeping knows.
 
 -- The extension lets readers in while tidemark.serving has a valid row, whichever session has written that.
-CREATE FUNCTION tidemark_data.follow_serving() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.follow_serving() RETURNS trigger LANGUAGE plpgsql SET tidemark.writer = on AS $$
 BEGIN
   IF NOT EXISTS (
       SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in) AND tidemark.kept_its_name(version, witness)) THEN

@@ -1,0 +1,2 @@
+/** What readers and operators get from a site of real tables. */
+package tidemark.it.layout;
