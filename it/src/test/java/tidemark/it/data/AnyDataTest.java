@@ -1,7 +1,5 @@
 package tidemark.it.data;
 
-import tidemark.it.fixture.RealTables;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.contents;
 
@@ -11,8 +9,10 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.RealTables;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Schemas;
 import tidemark.it.fixture.Servers;
@@ -107,15 +107,15 @@ class AnyDataTest {
   }
 
   private static Database withAllScripts(Postgres server) {
-      Database source = server.createDatabase("source");
-      source.execute("CREATE TABLE ballast (filler text)");
-      for (Script script : SCRIPTS) {
-        for (String telling : List.of("stepwise", "batched", "streamed")) {
-          source.execute(
-              "CREATE SCHEMA " + telling + "_" + script.name(),
-              script.in(telling, script.beginning()));
-        }
+    Database source = server.createDatabase("source");
+    source.execute("CREATE TABLE ballast (filler text)");
+    for (Script script : SCRIPTS) {
+      for (String telling : List.of("stepwise", "batched", "streamed")) {
+        source.execute(
+            "CREATE SCHEMA " + telling + "_" + script.name(),
+            script.in(telling, script.beginning()));
       }
+    }
     return source;
   }
 
@@ -147,7 +147,8 @@ class AnyDataTest {
    * All the scripts in one transaction, which is staged on the replica. A walsender sends it only
    * at its commit.
    */
-  private static void tellStreamed(Pairing.Running running, boolean awaitsStaged) throws SQLException {
+  private static void tellStreamed(Pairing.Running running, boolean awaitsStaged)
+      throws SQLException {
     Replication replication = running.replication();
     try (Connection connection = replication.source().connect();
         Statement open = connection.createStatement()) {

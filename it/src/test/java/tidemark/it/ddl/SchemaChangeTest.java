@@ -1,7 +1,5 @@
 package tidemark.it.ddl;
 
-import tidemark.it.fixture.RealTables;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.ddl.SchemaChanges.SCHEMA;
 import static tidemark.it.ddl.SchemaChanges.assertAlike;
@@ -20,8 +18,10 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.RealTables;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Schemas;
 import tidemark.it.fixture.Servers;
@@ -108,7 +108,8 @@ class SchemaChangeTest {
       Database source = server.createDatabase("source");
       source.execute(script.get(0));
       try (RealTables site =
-          RealTables.of(source, to, cluster -> cluster.accept("type:public.seg", "type:other.seg"))) {
+          RealTables.of(
+              source, to, cluster -> cluster.accept("type:public.seg", "type:other.seg"))) {
         site.replication().assertSame();
         play(script, site.running());
       }

@@ -82,7 +82,8 @@ class RealTablesTest {
   void theTablesAreDeclaredAsOnTheSource() {
     replication.assertSame();
     assertThat(replica.rows(DECLARED)).hasSize(5).isEqualTo(source.rows(DECLARED));
-    String partition = "SELECT relfilenode || ' ' || i.xmin FROM pg_class JOIN pg_inherits i ON inhrelid = oid WHERE relname = 'postings_1a'";
+    String partition =
+        "SELECT relfilenode || ' ' || i.xmin FROM pg_class JOIN pg_inherits i ON inhrelid = oid WHERE relname = 'postings_1a'";
     String attached = replica.value(partition);
 
     replication.assertSameAfter(
@@ -96,7 +97,9 @@ class RealTablesTest {
         "ALTER TABLE postings DROP memo",
         "CREATE TABLE postings_2 PARTITION OF postings FOR VALUES FROM ('2027-01-02') TO ('2027-01-03')");
     eventually(() -> assertThat(replica.rows(DECLARED)).isEqualTo(source.rows(DECLARED)));
-    assertThat(replica.value(partition)).as("neither rewritten nor attached anew").isEqualTo(attached);
+    assertThat(replica.value(partition))
+        .as("neither rewritten nor attached anew")
+        .isEqualTo(attached);
   }
 
   @Test
@@ -121,7 +124,8 @@ class RealTablesTest {
       replica.execute("ANALYZE notes");
       assertThat(outcome(reader, "SELECT k FROM cards")).isEqualTo("42501");
       assertThat(outcome(reader, "SELECT count(*) FROM notes WHERE false")).isEqualTo("42501");
-      assertThat(outcome(reader, "SELECT count(*) FROM pg_stats WHERE tablename = 'notes'")).isEqualTo("0");
+      assertThat(outcome(reader, "SELECT count(*) FROM pg_stats WHERE tablename = 'notes'"))
+          .isEqualTo("0");
       assertThat(outcome(reader, "TABLE note_count")).as("by its owner's rights").isEqualTo("2");
 
       replication.assertSameAfter("ALTER TABLE notes DISABLE ROW LEVEL SECURITY");
@@ -169,7 +173,8 @@ class RealTablesTest {
             "ALTER TABLE whole ATTACH PARTITION joining FOR VALUES IN (1)",
             "CREATE TABLE fresh (k int); INSERT INTO fresh VALUES (1)",
             "TRUNCATE small");
-    for (String table : List.of("large", "wider", "retyped", "left_one", "right_one", "joining", "small")) {
+    for (String table :
+        List.of("large", "wider", "retyped", "left_one", "right_one", "joining", "small")) {
       source.execute("CREATE TABLE %1$s (k int); INSERT INTO %1$s VALUES (1)".formatted(table));
     }
     replication.assertSameAfter(
@@ -181,7 +186,9 @@ class RealTablesTest {
       replication.awaitOpen();
       replication.assertSame();
       for (String table : List.of("large", "wider", "retyped", "left_one", "whole", "fresh")) {
-        assertThat(outcome(older, "SAVEPOINT s; SELECT count(*) FROM " + table)).as(table).isEqualTo("40001");
+        assertThat(outcome(older, "SAVEPOINT s; SELECT count(*) FROM " + table))
+            .as(table)
+            .isEqualTo("40001");
         outcome(older, "ROLLBACK TO s");
       }
       assertThat(outcome(older, "SELECT count(*) FROM small")).isEqualTo("1");
@@ -190,7 +197,8 @@ class RealTablesTest {
 
   @Test
   void otherChangesEndTheReadersInTheirWay() throws SQLException {
-    replication.assertSameAfter("CREATE TABLE held (k int PRIMARY KEY, v int); INSERT INTO held VALUES (1, 1)");
+    replication.assertSameAfter(
+        "CREATE TABLE held (k int PRIMARY KEY, v int); INSERT INTO held VALUES (1, 1)");
     try (Connection reader = replica.connect()) {
       assertThat(outcome(reader, "BEGIN; SELECT v FROM held")).isEqualTo("1");
       replication.assertSameAfter("ALTER TABLE held DROP v");
@@ -212,7 +220,10 @@ class RealTablesTest {
 
     Commands.finish(replication.cluster().command("resync", "public.base"), 0);
     assertThat(replica.value("TABLE own.on_b")).isEqualTo("2");
-    eventually(() -> assertThat(replica.rows("SELECT FROM pg_class WHERE relname = 'own_index'")).hasSize(1));
+    eventually(
+        () ->
+            assertThat(replica.rows("SELECT FROM pg_class WHERE relname = 'own_index'"))
+                .hasSize(1));
 
     source.execute("ALTER TABLE base DROP b");
     replication.awaitOpen();
@@ -236,11 +247,14 @@ class RealTablesTest {
   @Test
   void whatNeedsRowVersionsIsRefusedAndChangesNothing() {
     for (String command :
-        List.of("promote --yes", "switchover --yes", "export", "replan --yes", "cutoff create now")) {
+        List.of(
+            "promote --yes", "switchover --yes", "export", "replan --yes", "cutoff create now")) {
       assertThat(Commands.finish(replication.cluster().command(command.split(" ")), 2))
-          .contains("does not work with the layout \"tables\"", "add a site with layout = \"versions\"");
+          .contains(
+              "does not work with the layout \"tables\"", "add a site with layout = \"versions\"");
     }
-    assertThat(Commands.finish(replication.cluster().command("check"), 0)).doesNotContain("promotion");
+    assertThat(Commands.finish(replication.cluster().command("check"), 0))
+        .doesNotContain("promotion");
     replication.assertSame();
   }
 

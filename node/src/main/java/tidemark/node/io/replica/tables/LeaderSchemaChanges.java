@@ -1,19 +1,19 @@
 package tidemark.node.io.replica.tables;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import tidemark.core.quarantine.QuarantinedRelation;
-import tidemark.core.quarantine.TableFailureException;
-import tidemark.core.Problem;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.Problem;
 import tidemark.core.apply.StagedChanges;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.tables.SiteSchema;
 import tidemark.core.tables.wire.TargetTable;
 import tidemark.node.SourceMessageCodec;
@@ -47,7 +47,11 @@ final class LeaderSchemaChanges implements LeaderSchema {
   private volatile Map<Integer, TargetTable> targets = Map.of();
   private volatile Optional<String> currentChange = Optional.empty();
 
-  LeaderSchemaChanges(Session session, ReaderEviction eviction, DefinitionFollower definitions, boolean waitsForClosedTables)
+  LeaderSchemaChanges(
+      Session session,
+      ReaderEviction eviction,
+      DefinitionFollower definitions,
+      boolean waitsForClosedTables)
       throws SQLException {
     this.session = session;
     this.eviction = eviction;
@@ -82,9 +86,13 @@ final class LeaderSchemaChanges implements LeaderSchema {
     List<QuarantinedRelation> quarantined = quarantined();
     // A site that waits commits this only with the table's resync. But no resync is requested
     // before the gate sees a quarantine, so the caller has to commit one first.
-    for (QuarantinedRelation each : waitsForClosedTables ? quarantined : List.<QuarantinedRelation>of()) {
+    for (QuarantinedRelation each :
+        waitsForClosedTables ? quarantined : List.<QuarantinedRelation>of()) {
       if (!each.isNew() && !committedQuarantine.contains(each.id())) {
-        throw new TableFailureException(each.id(), each.since().lsn(), List.of(new Problem("a schema change has failed", each.error(), "")));
+        throw new TableFailureException(
+            each.id(),
+            each.since().lsn(),
+            List.of(new Problem("a schema change has failed", each.error(), "")));
       }
     }
     return reached(quarantined);
@@ -93,7 +101,8 @@ final class LeaderSchemaChanges implements LeaderSchema {
   private List<QuarantinedRelation> quarantined() throws SQLException {
     return migrator.quarantined().isEmpty()
         ? List.of()
-        : new LastWholeRows(session).quarantined().stream().filter(QuarantinedRelation::isInForce).toList();
+        : new LastWholeRows(session)
+            .quarantined().stream().filter(QuarantinedRelation::isInForce).toList();
   }
 
   private static Set<Integer> idsOf(List<QuarantinedRelation> relations) {

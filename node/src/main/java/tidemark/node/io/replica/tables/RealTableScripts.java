@@ -1,6 +1,5 @@
 package tidemark.node.io.replica.tables;
 
-import tidemark.node.base.postgres.Sql;
 import static java.util.stream.Collectors.joining;
 
 import java.sql.SQLException;
@@ -12,6 +11,7 @@ import java.util.function.IntFunction;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.site.StorageScripts;
 
 /** Creates real tables before a sync. They are attached while they are empty, and need no scan. */
@@ -19,7 +19,8 @@ final class RealTableScripts implements StorageScripts {
   @Override
   public List<String> removals(Session session, Set<Integer> kept) throws SQLException {
     return session.texts(
-        Sql.load(getClass(), "removals.sql"), (Object) kept.stream().mapToInt(Integer::intValue).toArray());
+        Sql.load(getClass(), "removals.sql"),
+        (Object) kept.stream().mapToInt(Integer::intValue).toArray());
   }
 
   @Override
@@ -28,12 +29,17 @@ final class RealTableScripts implements StorageScripts {
     return creations(held, kept, TablesLayout.hasVirtualColumns(session));
   }
 
-  static Map<Integer, String> creations(Catalog held, Set<Integer> kept, boolean hasVirtualColumns) {
+  static Map<Integer, String> creations(
+      Catalog held, Set<Integer> kept, boolean hasVirtualColumns) {
     RealSchema schema = new RealSchema(held);
     Map<Integer, String> scripts = new LinkedHashMap<>();
     for (int id : schema.ids()) {
       RealTable table = schema.get(id);
-      scripts.put(id, kept.contains(id) ? SchemaScript.closure(table) : SchemaScript.creation(table, hasVirtualColumns));
+      scripts.put(
+          id,
+          kept.contains(id)
+              ? SchemaScript.closure(table)
+              : SchemaScript.creation(table, hasVirtualColumns));
     }
     return scripts;
   }

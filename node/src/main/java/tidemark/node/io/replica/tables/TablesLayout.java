@@ -43,7 +43,8 @@ public final class TablesLayout implements SiteLayout {
   @Override
   public List<String> preview(Catalog catalog) {
     return Stream.of(
-            RealTableScripts.creations(catalog, Set.of(), true), RealTableScripts.attachments(catalog))
+            RealTableScripts.creations(catalog, Set.of(), true),
+            RealTableScripts.attachments(catalog))
         .flatMap(scripts -> scripts.values().stream())
         .toList();
   }

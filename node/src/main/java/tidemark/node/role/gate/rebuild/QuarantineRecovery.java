@@ -25,6 +25,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.SchemaHistory;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.source.Source;
@@ -99,11 +100,23 @@ public final class QuarantineRecovery {
   }
 
   private void recover(ClusterSnapshot.Site site, ClusterSnapshot.Copy copy) throws Exception {
-    Lsn applied = copy.consistent().lsn();
+    // A site that publishes by commit, and waits, commits nothing until the table is open again.
+    boolean isUncommitted = site.spec().publishesByCommit();
+    Lsn applied = (isUncommitted ? copy.laggard().resolved() : copy.consistent()).lsn();
     if (copy.phase() != CopyPhase.FOLLOWING || !applied.covers(requested)) {
       return;
     }
     Catalog source = site.catalogs().at(applied).catalog();
+    if (isUncommitted && copy.quarantined().stream().anyMatch(QuarantinedRelation::isInForce)) {
+      source = new SchemaHistory(term.zooKeeper(), term.setup()).at(Lsn.MAX);
+      if (source.isResyncingAny()) {
+        requested = requested.max(site.gate().lsn());
+      }
+    }
+    recover(copy, applied, source);
+  }
+
+  private void recover(ClusterSnapshot.Copy copy, Lsn applied, Catalog source) throws Exception {
     List<QuarantinedRelation> quarantined =
         copy.quarantined().stream()
             .filter(each -> each.isInForce() && each.closes(applied))
