@@ -24,6 +24,18 @@ Those cores are too few for the cluster, so it ran with `--rate 20 --ddl 0.3 --p
 | 43. No statement waits on the source | [An index build waited for the sync or `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md) |
 | 49, 136. The status lists the closed tables | A new gate listed those of the first sync again, for up to 5 s |
 
+## The timetable `switchover`, after the merge of the work on growth
+
+One pass on `6a2813a3`, with `--rate 20 --ddl 0.3 --pace 5 --slack 2`, on four cores that integration tests shared (98% busy). **None of 5,622 reads was wrong,** and promises 85 and 86 held in four switchovers, two of them killed.
+Writes stopped for 4.6 to 8.6 s, which says little at that load.
+
+| Broken | By |
+|---|---|
+| 12, 13 | The old source gave 42501 (71 times) and 42P01 (twice) while it was converted. The manual admits both |
+| 168 | Once, during the first switchover, a pin on the old source got 55000: "cast (tidemark_data.refused AS integer) has been created or changed". That cast is Tidemark's own. Probably the new primary's definitions have it until the promotion's last steps drop it. Not traced |
+
+The timetables `growth`, `nodes`, `ordinary` and `replans` have not run since the merge, and neither has `selftest.py`. So rules 81 to 84 and 87 to 89 are untried on this code.
+
 The next three sections are from `94ff4fc9`, which grew from `c97154d8` without the fixes that `47c6d030` has.
 
 ## Before release 0.2.0
