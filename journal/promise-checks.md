@@ -31,7 +31,7 @@ Writes stopped for 4.6 to 8.6 s, which says little at that load.
 
 | Broken | By |
 |---|---|
-| 12, 13 | The old source gave 42501 (71 times) and 42P01 (twice) while it was converted. The manual admits both |
+| 12, 13 | 42501 came 71 times in four stretches, and 42P01 twice. The first of each was on the old source during a switchover, where the manual admits both. The others were not looked at |
 | 168 | Once, during the first switchover, a pin on the old source got 55000: "cast (tidemark_data.refused AS integer) has been created or changed". That cast is Tidemark's own. Probably the new primary's definitions have it until the promotion's last steps drop it. Not traced |
 
 The timetables `growth`, `nodes`, `ordinary` and `replans` have not run since the merge, and neither has `selftest.py`. So rules 81 to 84 and 87 to 89 are untried on this code.
