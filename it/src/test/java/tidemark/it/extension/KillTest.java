@@ -175,7 +175,10 @@ class KillTest {
           try {
             work.run();
           } catch (Client.Refusal e) {
-            if (!isKilled || !e.error().getSQLState().matches("57P0[12]|08...")) {
+            boolean isEnded =
+                e.error().getSQLState().matches("57P0[12]|08...")
+                    || e.getMessage().contains("lost connection to parallel worker");
+            if (!isKilled || !isEnded) {
               throw e;
             }
           }
