@@ -332,16 +332,38 @@ tidemark_worker_main(Datum handle)
 
 /* ---------- The leader ---------- */
 
+/*
+ * Ends all workers and waits for them, however long one is stuck. It runs when the leader detaches
+ * from the crew's memory, and so also before the leader exits. That matters even if they are idle:
+ * in some minor releases, a member that outlives the leader of its lock group takes its PGPROC
+ * with it, and the server has room for one background worker less until it restarts.
+ */
 static void
-leader_exits(dsm_segment *unused, Datum nothing)
+dismiss_crew(dsm_segment *unused, Datum nothing)
 {
+	HOLD_INTERRUPTS();
 	pg_atomic_exchange_u32(&crew->is_dismissed, true);
 	for (int i = 0; i < MAX_WORKERS; i++)
 	{
+		/* An idle one leaves by itself, with nothing in the log. */
 		if (pg_atomic_read_u32(&crew->workers[i].state) == WORKER_IDLE)
 			SetLatch(crew->workers[i].latch);
+		else if (handles[i] != NULL)
+			TerminateBackgroundWorker(handles[i]);
+	}
+	for (int i = 0; i < MAX_WORKERS; i++)
+	{
+		if (handles[i] == NULL)
+			continue;
+		/* Without a postmaster the server is going down, and the XID must not end before that. */
+		if (WaitForBackgroundWorkerShutdown(handles[i]) == BGWH_POSTMASTER_DIED)
+			_exit(2);
+		pfree(handles[i]);
+		handles[i] = NULL;
 	}
 	crew = NULL;
+	last_hiring = 0;
+	RESUME_INTERRUPTS();
 }
 
 static void
@@ -363,35 +385,7 @@ form_crew(void)
 		pg_atomic_init_u32(&crew->workers[i].state, WORKER_GONE);
 		pg_atomic_init_u64(&crew->workers[i].wal_end, InvalidXLogRecPtr);
 	}
-	on_dsm_detach(crew_memory, leader_exits, (Datum) 0);
-}
-
-/* Ends all workers, and waits for them. It cannot be interrupted, however long one is stuck. */
-static void
-dismiss_crew(void)
-{
-	HOLD_INTERRUPTS();
-	for (int i = 0; i < MAX_WORKERS; i++)
-	{
-		if (handles[i] != NULL)
-			TerminateBackgroundWorker(handles[i]);
-	}
-	for (int i = 0; i < MAX_WORKERS; i++)
-	{
-		if (handles[i] == NULL)
-			continue;
-		/* Without a postmaster the server is going down, and the XID must not end before that. */
-		if (WaitForBackgroundWorkerShutdown(handles[i]) == BGWH_POSTMASTER_DIED)
-			_exit(2);
-		pfree(handles[i]);
-		handles[i] = NULL;
-	}
-	if (job_memory != NULL)
-		dsm_detach(job_memory);
-	job_memory = NULL;
-	dsm_detach(crew_memory);
-	last_hiring = 0;
-	RESUME_INTERRUPTS();
+	on_dsm_detach(crew_memory, dismiss_crew, (Datum) 0);
 }
 
 /* Frees the places of the workers that have exited, or never came to start. */
@@ -597,7 +591,10 @@ await_workers(void)
 static void
 abandon_job(int code, Datum nothing)
 {
-	dismiss_crew();
+	dsm_detach(crew_memory);
+	if (job_memory != NULL)
+		dsm_detach(job_memory);
+	job_memory = NULL;
 
 	/* After a rollback to a savepoint, the leader can still meet the rows of this job. */
 	pad_combo_ids(SIZE_MAX);

@@ -79,10 +79,11 @@ class WorkersTest {
           .workers()
           .forEach(pid -> builder.run("SELECT pg_terminate_backend(%s, 60000)".formatted(pid)));
 
+      leader.run(
+          "SHOW search_path"); // Ends the last statement's snapshot, which the build would await.
       CompletableFuture<Void> build =
           inBackground(() -> builder.run("CREATE INDEX CONCURRENTLY ON t (n)"));
       builder.awaitBlocked();
-      leader.writeByWorkers(settingAll(leader, 1));
       leader.run("COMMIT");
       build.join();
 
@@ -333,6 +334,16 @@ class WorkersTest {
   void itUsesTheWorkersThatItCanGetAndLeavesSomeForParallelQueries() {
     try (Postgres server = Replicas.start(Replicas.NEWEST, Map.of())) {
       Database database = Replicas.newDatabase(server, "");
+      // A leader that left before its workers would cost the server one of their places for good.
+      for (int i = 0; i < 8; i++) {
+        try (Client passing = Client.leader(database)) {
+          assertThat(passing.hire()).isEqualTo(Client.WORKERS);
+        }
+        try (Client watcher = Client.superuser(database)) {
+          watcher.await(
+              "SELECT count(*) = 0 FROM pg_stat_activity WHERE backend_type = 'tidemark worker'");
+        }
+      }
       try (Client first = Client.leader(database);
           Client second = Client.leader(database)) {
         assertThat(first.value("SELECT tidemark_data.hire(64)")).isEqualTo("4");
