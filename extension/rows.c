@@ -343,8 +343,8 @@ search_index(Writer *writer, TupleTableSlot *row)
 	const TargetIndex *index = writer->target->lookup;
 	ScanKey keys = writer->target->scan_keys;
 	int count = index->info->ii_NumIndexKeyAttrs;
-	Datum values[INDEX_MAX_KEYS];
-	bool is_null[INDEX_MAX_KEYS];
+	Datum values[INDEX_MAX_KEYS] = {0};
+	bool is_null[INDEX_MAX_KEYS] = {false};
 
 	form_entry(writer, index, row, values, is_null);
 	for (int i = 0; i < count; i++)
