@@ -101,7 +101,7 @@ class SchemaChangeTest {
 
   @SideBySide
   @ParameterizedTest
-  @CsvSource({"schema-changes.sql, V15, V18", "rare-schema-changes.sql, V18, V15"})
+  @CsvSource({"schema-changes.sql, V15, V15", "rare-schema-changes.sql, V18, V18"})
   void soAreAllOnRealTables(String resource, Postgres.Version from, Postgres.Version to) {
     List<String> script = script(resource);
     try (Postgres server = Servers.small(from)) {

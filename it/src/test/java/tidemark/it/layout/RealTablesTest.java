@@ -158,7 +158,9 @@ class RealTablesTest {
       assertThat(outcome(older, all)).isEqualTo("40001");
     }
     replication.assertSameAfter(roll.formatted(2, 3));
-    eventually(() -> assertThat(replica.rows("TABLE tidemark_data.retired_table")).isEmpty());
+    String left =
+        "SELECT FROM pg_attribute WHERE attname = 'day' AND attrelid IN (TABLE tidemark_data.retired_table)";
+    eventually(() -> assertThat(replica.rows(left)).isEmpty());
     assertThat(replica.value(all)).isEqualTo("2 4");
   }
 

@@ -12,9 +12,9 @@ import tidemark.node.io.replica.tables.RealTable.Column;
 import tidemark.node.io.replica.tables.RealTable.Kind;
 
 /**
- * The actions of {@code ALTER TABLE} that give a table its new columns, but for {@code NOT NULL}.
- * They go by names, so those of a partition are equal to its parent's if the parent's will do for
- * it.
+ * The actions of {@code ALTER TABLE} that give a table its new columns, but for {@code NOT NULL}
+ * and expressions. They go by names, so those of a partition are equal to its parent's if the
+ * parent's will do for it.
  *
  * @param freed the old names of the columns that are dropped or get another type
  * @param hasOwnTypes whether a column gets a type that is not built in, and so may have checks
@@ -48,14 +48,6 @@ record ColumnChanges(List<String> steps, Set<String> freed, boolean hasOwnTypes)
       } else if (!keepsType) {
         freed.add(old.get().name());
         steps.add("ALTER %s TYPE %s".formatted(name, type));
-      }
-    }
-    for (Column column : after.columns()) {
-      if (before.column(column.number()).stream()
-          .anyMatch(old -> !old.expression().equals(column.expression()))) {
-        steps.add(
-            "ALTER %s SET EXPRESSION AS (%s)"
-                .formatted(Sql.name(column.name()), column.expression()));
       }
     }
     return new ColumnChanges(steps, freed, hasOwnTypes);

@@ -78,16 +78,17 @@ record RealTable(
 
   /** Whether {@code ALTER TABLE} can make this one of the earlier one, with the rows it has. */
   boolean canFollow(RealTable earlier, Set<Integer> brokenTypes) {
-    if (holdsRows != earlier.holdsRows
-        || isPartitioned() != earlier.isPartitioned()
-        || earlier.source.uses(brokenTypes)) {
+    if (holdsRows != earlier.holdsRows || isPartitioned() != earlier.isPartitioned()) {
       return false;
     }
     boolean hasAdded = false;
     for (Column column : columns) {
       Optional<Column> old = earlier.column(column.number());
       hasAdded |= old.isEmpty();
-      if (old.isPresent() && (hasAdded || !keepsValues(old.get(), column))) {
+      if (old.isPresent()
+          && (hasAdded
+              || !keepsValues(old.get(), column)
+              || old.get().source().uses(brokenTypes))) {
         return false;
       }
     }
@@ -97,7 +98,8 @@ record RealTable(
   private static boolean keepsValues(Column old, Column column) {
     return old.kind() == column.kind()
         && (column.kind() != Kind.STORED || old.expression().equals(column.expression()))
-        && TypeOid.readsAlike(old.source().typeOid(), column.source().typeOid());
+        && (column.kind() == Kind.VIRTUAL
+            || TypeOid.readsAlike(old.source().typeOid(), column.source().typeOid()));
   }
 
   /** The table alone, without its key, indexes and parents. */

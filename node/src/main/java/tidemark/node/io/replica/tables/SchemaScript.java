@@ -52,6 +52,7 @@ final class SchemaScript {
   private final Set<Integer> keptIds = new HashSet<>();
   private final Map<Integer, ColumnChanges> columnChanges = new HashMap<>();
   private final Map<Integer, Set<String>> madeNullable = new HashMap<>();
+  private final Set<Integer> withNewExpressions = new HashSet<>();
   private final Set<Integer> touched = new TreeSet<>();
   private final List<String> statements = new ArrayList<>();
 
@@ -288,6 +289,7 @@ final class SchemaScript {
     if (staying.isEmpty()) {
       columnChanges(table.id()).steps().forEach(it -> call("alter_table", table, Sql.literal(it)));
     }
+    alterExpressions(old, table);
     alterNotNull(old, table, staying);
     if (needsNewKey(table)) {
       add(table, new RealStorage(table.source()).createKey());
@@ -313,18 +315,44 @@ final class SchemaScript {
     }
   }
 
-  /** {@code DROP NOT NULL} on a parent reaches partitions that may have to keep theirs. */
+  /** A parent's new expression also replaces those of its partitions, which may have their own. */
+  private void alterExpressions(RealTable old, RealTable table) {
+    boolean mayDiffer =
+        old.columns().stream()
+                .anyMatch(
+                    it ->
+                        table
+                            .column(it.number())
+                            .filter(now -> !now.expression().equals(it.expression()))
+                            .isPresent())
+            || table.parents().stream().anyMatch(withNewExpressions::contains);
+    for (Column column : mayDiffer ? table.columns() : List.<Column>of()) {
+      if (column.kind() == RealTable.Kind.VIRTUAL) {
+        add(
+            table,
+            checks(table)
+                + function(
+                    "set_expression",
+                    table,
+                    Sql.literal(column.name()),
+                    Sql.literal(column.expression())));
+        withNewExpressions.add(table.id());
+      }
+    }
+  }
+
+  /** {@code DROP NOT NULL} on a parent may or may not reach its partitions, so each is told too. */
   private void alterNotNull(RealTable old, RealTable table, List<Integer> stayingParents) {
     Set<String> dropped = new HashSet<>();
     stayingParents.forEach(parent -> dropped.addAll(madeNullable.get(parent)));
     for (Column column : table.columns()) {
-      boolean had =
-          old.column(column.number()).filter(Column::isNotNull).isPresent()
-              && !dropped.contains(column.name());
-      if (had != column.isNotNull()) {
-        String action =
-            "ALTER %s %s NOT NULL".formatted(Sql.name(column.name()), had ? "DROP" : "SET");
-        call("alter_table", table, Sql.literal(action));
+      boolean had = old.column(column.number()).filter(Column::isNotNull).isPresent();
+      if (had != column.isNotNull() || dropped.contains(column.name())) {
+        String verb = column.isNotNull() ? "SET" : "DROP";
+        call(
+            "alter_table",
+            table,
+            Sql.literal("ALTER %s %s NOT NULL".formatted(Sql.name(column.name()), verb)));
       }
       if (had && !column.isNotNull()) {
         dropped.add(column.name());

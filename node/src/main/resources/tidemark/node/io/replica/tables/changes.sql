@@ -68,6 +68,15 @@ BEGIN
   PERFORM tidemark_data.mark_changed(altered);
 END $$;
 
+-- The expression may differ only in the name of a column that has just been renamed. Any other change fails before
+-- PostgreSQL 17, and the table is then replaced.
+CREATE FUNCTION tidemark_data.set_expression(source_oid int4, name name, expression text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM tidemark_data.alter_table(source_oid, format('ALTER %I SET EXPRESSION AS (%s)', name, expression))
+  FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+  WHERE (attrelid, attname) = (tidemark_data.real_relation(source_oid), name) AND pg_get_expr(adbin, adrelid) <> expression;
+END $$;
+
 -- The first half of a rename. Two tables may be exchanging their names.
 CREATE FUNCTION tidemark_data.give_up_name(source_oid int4) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
