@@ -128,6 +128,14 @@ class RealTablesTest {
           .isEqualTo("0");
       assertThat(outcome(reader, "TABLE note_count")).as("by its owner's rights").isEqualTo("2");
 
+      source.execute("GRANT SELECT (k) ON cards TO PUBLIC");
+      replica.execute(
+          "SET default_transaction_read_only = off", "GRANT SELECT ON cards TO " + READER);
+      replication.catchUp();
+      assertThat(outcome(reader, "SELECT pin FROM cards"))
+          .as("by the replica's own grant")
+          .isEqualTo("42501");
+
       replication.assertSameAfter("ALTER TABLE notes DISABLE ROW LEVEL SECURITY");
       assertThat(outcome(reader, "SELECT count(*) FROM notes")).isEqualTo("2");
     }

@@ -23,6 +23,7 @@ import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.cluster.SyncProgress;
@@ -92,6 +93,7 @@ public final class InitialSync {
       create(scope, tables, since, connections, first);
       load(scope, tables, meter, connections);
       snapshot.release();
+      InjectionPoints.reach("rows-loaded");
       Catalog built = closeLeftOut(tables, since);
       Task defining = () -> storeDefinitions(atSnapshot);
       finish(scope, loaders.values(), since, meter, connections, List.of(defining));

@@ -3,7 +3,7 @@ WITH objects(key, class, name, "column", owner, acl, granted) AS (
   SELECT coalesce(f.kind || ' ' || f.object, c.oid::regclass::text), 'TABLE', c.oid::regclass::text, attname, relowner, acl, granted
   FROM pg_class c LEFT JOIN tidemark_data.followed f ON f.relation = c.oid,
     LATERAL (SELECT NULL::name, relacl UNION ALL SELECT attname, attacl FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) a(attname, acl)
-  WHERE relkind = 'v' AND (f.object IS NOT NULL OR relnamespace = 'tidemark'::regnamespace)
+  WHERE f.object IS NOT NULL AND relkind IN ('v', 'r', 'p') OR relkind = 'v' AND relnamespace = 'tidemark'::regnamespace
   UNION ALL
   SELECT f.kind || ' ' || f.object, 'ROUTINE', routine::text, NULL, proowner, proacl, granted
   FROM pg_proc p JOIN tidemark_data.followed f ON f.routine = p.oid

@@ -22,11 +22,8 @@ import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Declarations;
 import tidemark.core.schema.ParentTable;
-import tidemark.core.schema.ReadLimit;
-import tidemark.core.schema.ReadLimits;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
-import tidemark.node.Json;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.tables.RealTable.Column;
 import tidemark.node.io.replica.tables.RealTable.Kind;
@@ -82,7 +79,8 @@ final class RealSchema {
         parents.get(id),
         catalog.source().relations().get(id),
         catalog.closed().containsKey(id),
-        catalog.limits().declared().get(id));
+        catalog.limits().on(id),
+        catalog.limits().hasOwnRowSecurity(id));
   }
 
   /** These relations, and all that are above, below or beside them. */
@@ -124,7 +122,8 @@ final class RealSchema {
               above.stream().anyMatch(this::isPartitioned) ? bound(id) : "",
               declarations(id).fillfactor(),
               isClosed(id, new HashSet<>()),
-              rowSecurity(id)));
+              catalog.limits().on(id),
+              catalog.limits().hasOwnRowSecurity(id)));
     }
     return known.get(id);
   }
@@ -290,15 +289,5 @@ final class RealSchema {
                     it.expression(),
                     it.kind() != Kind.VIRTUAL && numbers.contains(it.number())))
         .toList();
-  }
-
-  private String rowSecurity(int id) {
-    ReadLimits.Declared declared = catalog.limits().declared().get(id);
-    return !catalog.limits().hasOwnRowSecurity(id)
-        ? ""
-        : Json.write(
-            declared.limits().stream()
-                .filter(limit -> limit.kind() == ReadLimit.Kind.ROW_SECURITY)
-                .toList());
   }
 }

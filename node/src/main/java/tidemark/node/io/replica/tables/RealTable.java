@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import tidemark.core.schema.ReadLimit;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.Sql;
@@ -19,7 +20,8 @@ import tidemark.node.base.postgres.Sql;
  * @param parents those that it is attached to
  * @param bound empty unless it is a partition of a table that has {@code partitionBy}
  * @param fillfactor 0 for the default
- * @param rowSecurity its own limit as JSON; empty if it has none
+ * @param limits those in force for it, which may be of its parents or partitions
+ * @param hasRowSecurity whether it has that itself
  */
 record RealTable(
     Table source,
@@ -30,7 +32,8 @@ record RealTable(
     String bound,
     int fillfactor,
     boolean isClosed,
-    String rowSecurity) {
+    List<ReadLimit> limits,
+    boolean hasRowSecurity) {
 
   /** How a column gets its values. */
   enum Kind {

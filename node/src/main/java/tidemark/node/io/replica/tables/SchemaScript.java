@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import tidemark.core.schema.Table;
+import tidemark.node.Json;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 import tidemark.node.io.replica.layout.TrustedNames;
@@ -107,7 +108,7 @@ final class SchemaScript {
                     Sql.literal(source.name()),
                     Sql.literal(table.createStatement(hasVirtualColumns))),
             table.isClosed() ? closure(table) : "",
-            table.rowSecurity().isEmpty() ? "" : rowSecurity(table))
+            table.limits().isEmpty() ? "" : limits(table))
         .filter(each -> !each.isEmpty())
         .collect(joining(";\n"));
   }
@@ -127,9 +128,9 @@ final class SchemaScript {
         + new GeneratedColumnCheck(table.source()).ofAll();
   }
 
-  private static String rowSecurity(RealTable table) {
-    String limits = table.rowSecurity().isEmpty() ? "NULL" : Sql.literal(table.rowSecurity());
-    return function("set_row_security", table, limits);
+  private static String limits(RealTable table) {
+    String limits = table.limits().isEmpty() ? "NULL" : Sql.literal(Json.write(table.limits()));
+    return function("set_limits", table, limits, Boolean.toString(table.hasRowSecurity()));
   }
 
   private void classify() {
@@ -310,8 +311,8 @@ final class SchemaScript {
     if (table.isClosed() != old.isClosed()) {
       add(table, closure(table));
     }
-    if (!table.rowSecurity().equals(old.rowSecurity())) {
-      add(table, rowSecurity(table));
+    if (!table.limits().equals(old.limits()) || table.hasRowSecurity() != old.hasRowSecurity()) {
+      add(table, limits(table));
     }
   }
 

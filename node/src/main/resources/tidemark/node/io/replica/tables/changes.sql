@@ -47,8 +47,14 @@ CREATE FUNCTION tidemark_data.create_table(source_oid int4, schema name, name na
   LANGUAGE plpgsql AS $$
 DECLARE
   created regclass := tidemark_data.take_name(schema, name, statement);
+  by_default jsonb;
 BEGIN
+  -- The replica's default privileges give nothing but SELECT, and nothing on a table that replaces another.
+  IF NOT EXISTS (SELECT FROM tidemark_data.followed WHERE (object, kind) = (source_oid, 'TABLE') AND since IS NOT NULL) THEN
+    by_default := tidemark_data.grants_on('TABLE', created);
+  END IF;
   PERFORM tidemark.make_private(created);
+  PERFORM tidemark_data.change_grants('TABLE', created, '[]', by_default) WHERE by_default <> '[]';
   INSERT INTO tidemark_data.real_table VALUES (source_oid, created);
   INSERT INTO tidemark_data.guarded_table (relation, changed) VALUES (created, pg_current_xact_id());
   -- A table that replaces another gets the grants that only the replica had on that.
@@ -218,16 +224,16 @@ END $$;
 
 -- tidemark.admit() refuses the roles to which the source's row security applies. The policy here admits everyone, and is
 -- there only to keep the table's values out of pg_stats.
-CREATE FUNCTION tidemark_data.set_row_security(source_oid int4, limits jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.set_limits(source_oid int4, in_force jsonb, row_security bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   limited regclass := tidemark_data.real_relation(source_oid);
 BEGIN
-  IF (SELECT relrowsecurity FROM pg_class WHERE oid = limited) <> (limits IS NOT NULL) THEN
+  IF (SELECT relrowsecurity FROM pg_class WHERE oid = limited) <> row_security THEN
     EXECUTE format(
-      CASE WHEN limits IS NULL THEN 'ALTER TABLE ONLY %1$s DISABLE ROW LEVEL SECURITY; DROP POLICY _tm_admitted ON %1$s'
+      CASE WHEN NOT row_security THEN 'ALTER TABLE ONLY %1$s DISABLE ROW LEVEL SECURITY; DROP POLICY _tm_admitted ON %1$s'
         ELSE 'ALTER TABLE ONLY %1$s ENABLE ROW LEVEL SECURITY; CREATE POLICY _tm_admitted ON %1$s FOR SELECT USING (true)' END,
       limited);
   END IF;
-  UPDATE tidemark_data.real_table SET row_security = limits WHERE id = source_oid;
-  UPDATE tidemark_data.guarded_table SET asks = limits IS NOT NULL, changed = pg_current_xact_id() WHERE relation = limited;
+  UPDATE tidemark_data.real_table SET limits = in_force, has_row_security = row_security WHERE id = source_oid;
+  UPDATE tidemark_data.guarded_table SET asks = in_force IS NOT NULL, changed = pg_current_xact_id() WHERE relation = limited;
 END $$;

@@ -1,8 +1,13 @@
 -- The bookkeeping of a site of real tables. That the first table exists is the record of the site's layout.
 
--- Each replicated relation, by its OID on the source. "row_security" is its ReadLimit, if it has that there.
-CREATE TABLE tidemark_data.real_table (id int4 PRIMARY KEY, relation regclass NOT NULL UNIQUE, row_security jsonb);
-CREATE VIEW tidemark.real_tables AS TABLE tidemark_data.real_table;
+-- Each replicated relation, by its OID on the source. "limits" are the ReadLimits in force for it, if there are any.
+CREATE TABLE tidemark_data.real_table (
+  id int4 PRIMARY KEY, relation regclass NOT NULL UNIQUE, limits jsonb, has_row_security bool NOT NULL DEFAULT false);
+
+-- The same for the guard, with the source's grants.
+CREATE VIEW tidemark.real_tables AS
+SELECT t.*, (SELECT wanted -> 'grants' FROM tidemark_data.followed WHERE (object, kind) = (id, 'TABLE')) AS grants
+FROM tidemark_data.real_table t;
 
 -- The tables that have lost their name, and are dropped once nothing reads them or depends on them.
 CREATE TABLE tidemark_data.retired_table (relation regclass PRIMARY KEY);

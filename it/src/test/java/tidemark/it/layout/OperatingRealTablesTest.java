@@ -1,0 +1,133 @@
+package tidemark.it.layout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.TIMEOUT;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.RealTables;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.InjectionPoint;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.OrdinaryReader;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.SiteLayouts;
+import tidemark.node.base.config.Layout;
+
+/** How a site of real tables is filled, lost, filled again and replaced. */
+class OperatingRealTablesTest {
+  private static final String SCHEMA =
+      """
+      CREATE TYPE mood AS ENUM ('good');
+      CREATE TABLE items (k int PRIMARY KEY, v int, m mood) PARTITION BY HASH (k);
+      CREATE TABLE items_0 PARTITION OF items FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+      CREATE TABLE items_1 PARTITION OF items FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+      INSERT INTO items SELECT k, 1 FROM generate_series(1, 100) k;
+      CREATE VIEW total AS SELECT sum(v) FROM items
+      """;
+  private static final String SUM = "SELECT sum(v) FROM items";
+  private static final String AS_READER = "SET ROLE " + OrdinaryReader.ROLE + "; ";
+  private static final String LOADED = "rows-loaded";
+
+  @SideBySide
+  @Test
+  void itRefusesReadersUntilItIsWholeAgain() {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Postgres server = RealTables.startServer(Postgres.Version.V18);
+        Replication replication =
+            Replication.between(
+                source,
+                server.createDatabase("replica"),
+                cluster -> cluster.set("layout", "tables").attach(LOADED))) {
+      Database replica = replication.replica();
+      LocalCluster cluster = replication.cluster();
+      try (InjectionPoint loaded = cluster.attach(LOADED)) {
+        loaded.awaitReached(TIMEOUT);
+        assertThat(refusal(replica, AS_READER + SUM)).isEqualTo("40001");
+        replication.run().kill();
+      }
+      source.execute("UPDATE items SET v = 2 WHERE k % 3 = 0");
+      replication.run().restart();
+      replication.assertSame();
+      assertThat(SiteLayouts.of(replica)).isEqualTo(Layout.TABLES);
+
+      replica.execute(
+          "SET default_transaction_read_only = off",
+          "SET tidemark.writer = on",
+          "DELETE FROM items WHERE k = 1");
+      source.execute("UPDATE items SET v = 3 WHERE k = 1");
+      replication.awaitOpen();
+      replication.assertSame();
+
+      finish(cluster.command("resync", "--all", "--yes"), 0);
+      replication.assertSameAfter("UPDATE items SET v = 4");
+      assertThat(replica.value("TABLE total")).isEqualTo("400");
+
+      server.kill();
+      server.wipe(replica.name());
+      server.restart();
+      replication.assertSameAfter("UPDATE items SET v = 5");
+      assertThat(SiteLayouts.of(replica)).isEqualTo(Layout.TABLES);
+
+      replication.run().kill();
+      server.kill();
+      server.restart();
+      assertThat(refusal(replica, AS_READER + SUM)).isEqualTo("40001");
+      server.stop();
+      server.configure(Map.of("shared_preload_libraries", ""));
+      server.restart();
+      assertThat(refusal(replica, AS_READER + SUM)).isEqualTo("40001");
+      replication.run().restart();
+      assertThat(finish(replication.run(), 2)).contains("shared_preload_libraries");
+
+      finish(cluster.command("destroy", "--yes"), 0);
+      assertThat(source.rows("SELECT FROM pg_replication_slots")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSiteKeepsItsLayoutAndAnotherCanTakeItsPlace() {
+    try (Postgres server = RealTables.startServer(Postgres.Version.V18);
+        Replication old = Replication.of(SCHEMA)) {
+      LocalCluster cluster = old.cluster();
+      String file = "--config=" + cluster.configFile();
+      old.assertSame();
+      old.replica()
+          .execute(
+              "SET default_transaction_read_only = off", "GRANT SELECT ON items TO pg_monitor");
+
+      cluster.set("layout", "tables");
+      assertThat(finish(cluster.command("reload", file), 2))
+          .contains("has the layout \"versions\"");
+      old.run().kill();
+      old.run().restart();
+      assertThat(finish(old.run(), 2)).contains("has the layout \"versions\"", "add a site");
+      cluster.set("layout", "versions");
+      old.run().restart();
+      old.assertSameAfter("UPDATE items SET v = 2");
+
+      Database next = server.createDatabase("next");
+      cluster.set("sites.next.replica", next.uri());
+      cluster.set("sites.next.layout", "tables");
+      finish(cluster.command("reload", file, "--like=next=replica"), 0);
+      assertThat(next.value("SELECT has_table_privilege('pg_monitor', 'items', 'SELECT')"))
+          .isEqualTo("t");
+      assertThat(SiteLayouts.of(next)).isEqualTo(Layout.TABLES);
+      finish(cluster.command("cutoff", "create", "books"), 0);
+      finish(cluster.command("cutoff", "drop", "books"), 0);
+
+      finish(cluster.command("retire", "replica", "--yes"), 0);
+      old.source().execute("UPDATE items SET v = 3");
+      old.awaitRows(next, "TABLE total", "300");
+      eventually(() -> assertThat(cluster.status().path("state").asText()).isEqualTo("following"));
+    }
+  }
+}
