@@ -48,3 +48,21 @@ After the first change, a record overrides each node's file. That is needed: a n
 `run` takes the edit up, as it did before there was a record, since it has no one to agree with. A cluster's node refuses. It cannot decide that from its own directory:
 a reload may have taken the same edit up while the node was down. So it asks ZooKeeper first, and refuses without an answer only after 60 s, since the edit may be the cure for a lost quorum.
 The price is that a node which crashes between an edit and its reload stays down until the reload.
+
+## What was run
+
+Each test of 1 to 3, 6 to 10 and 12 was seen to fail without its fix, and to pass with it. The refusal after 60 s without ZooKeeper, and the removal of a namesake's records by `reload`, have no test.
+
+The scenarios ran once each, at the small size, from PostgreSQL, on four cores of an overloaded machine that other work shared. So they show the promises, and their times mean nothing.
+
+| Scenario | Outcome | Reads checked |
+|---|---|--:|
+| `grow`: `replan`, `replan-kills`, `copies` | Promises kept | |
+| `grow`: `replan-batch` | Promises kept, goals met | 823 |
+| `grow`: `replan-wide` | Promises kept. The LSN stood still for 21 to 81 s, against a goal of 5, and look-ups were refused with 40001 | 7,147 |
+| `grow`: `reshard-kills` | Promises kept. An earlier run beside a batch of tests was ended by hand, with a lag of three minutes | 20,069 |
+| `grow`: `reshard` | Before the fixes, `verify` failed, and all else held. A second run was ended by hand at its third site, to free the cores | 14,336 |
+| `failover`: `nodes-rolling`, `restart-beside-dead`, `two-return`, `node-replaced` | Promises kept | 30,722 |
+| `failover`: `node-added-and-removed` | **Failed** in that run: `nodes add` had not ended after the scenario's two minutes. Its five nodes then shared four cores with other scenarios, and the new one caught up at about that time. In a second run the command took 71 s; that run was ended by hand during the handover that follows | |
+
+Left to do: `reshard` and `node-added-and-removed` to their ends, and the goals of `replan-wide`, on idle cores.
