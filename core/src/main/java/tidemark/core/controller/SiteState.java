@@ -517,7 +517,7 @@ final class SiteState {
       WatermarkTracker watermarks,
       List<ClusterSnapshot.Copy> copySnapshots,
       ClusterSnapshot.Heads heads) {
-    TimedLsn frontier = waits() ? applied() : consistent;
+    TimedLsn frontier = waits() ? applied().max(uncommittedClosure()) : consistent;
     Catalog recorded = catalogs.at(frontier.lsn()).catalog();
     if (hasHeads() && open && !catalogs.isReportedAt(frontier.lsn())) {
       // The first sync's catalog stands in, and its closed tables may long be open.
@@ -539,6 +539,14 @@ final class SiteState {
         heads,
         copySnapshots,
         Arrays.stream(read).map(copy -> copySnapshots.get(copies.indexOf(copy))).toList());
+  }
+
+  /** A site of real tables that waits stays just below the closure of a table that has failed. */
+  private TimedLsn uncommittedClosure() {
+    return quarantined().stream()
+        .filter(each -> spec.publishesByCommit() && each.isInForce())
+        .map(each -> new TimedLsn(each.since().lsn(), consistent.micros()))
+        .reduce(TimedLsn.ZERO, TimedLsn::max);
   }
 
   /** A new gate resumes a head at once, but learns of most closed tables from the copies. */

@@ -3,6 +3,7 @@ package tidemark.lab.rig;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Properties;
 import org.postgresql.PGConnection;
 import tidemark.core.ProblemException;
@@ -60,6 +61,18 @@ public final class ReplicaLock implements AutoCloseable {
 
   public boolean blocksAWorker() {
     return blocks("tidemark apply");
+  }
+
+  /** Whether a worker has waited so long for it. One that writes early gives up sooner. */
+  public boolean blocksAWorkerFor(Duration least) {
+    return !replica
+        .rows(
+            """
+            SELECT FROM pg_locks WHERE NOT granted AND pg_blocking_pids(pid) @> ARRAY[%d]
+              AND waitstart < clock_timestamp() - interval '%d ms'
+            """
+                .formatted(pid, least.toMillis()))
+        .isEmpty();
   }
 
   /** Whether a session waits for it whose name begins so. */

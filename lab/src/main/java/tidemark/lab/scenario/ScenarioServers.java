@@ -256,7 +256,20 @@ final class ScenarioServers implements AutoCloseable {
     return sumOverCopies("SELECT coalesce(sum(octet_length(changes)), 0) FROM tidemark_data.stage");
   }
 
-  /** How many changes of open transactions the replica has written in place. */
+  /** Whether the replica has written rows of a batch that it has not committed. */
+  boolean hasWrittenEarly() {
+    return commitsChannelsTogether()
+        ? sumOverCopies(
+                """
+                SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)
+                WHERE relation = 'statements'::regclass AND mode = 'RowExclusiveLock'
+                  AND application_name ^@ 'tidemark apply' AND backend_xid IS NOT NULL
+                """)
+            > 0
+        : changesWrittenEarly() > 0;
+  }
+
+  /** How many changes of open transactions the layout {@code versions} has written in place. */
   long changesWrittenEarly() {
     return sumOverCopies(
         """
@@ -269,6 +282,7 @@ final class ScenarioServers implements AutoCloseable {
   /** Whether the replica has staged chunks, or rows that belong to no commit. */
   boolean hasTraceOfABatch() {
     return stagedBytes() > 0
+        || (commitsChannelsTogether() && hasWrittenEarly())
         || sumOverCopies("SELECT count(*) FROM tidemark_data.tag_range WHERE state <> 'COMMITTED'")
             > 0;
   }

@@ -126,15 +126,17 @@ final class BatchWatch {
   }
 
   private void look(ReplicaBackends backends) throws SQLException {
-    sources.forEach(
-        source ->
-            source
-                .problem()
-                .ifPresent(
-                    it ->
-                        problemLog.warn(
-                            it.reason(),
-                            "channel " + it.channel() + " cannot go on: " + it.reason())));
+    sources.stream()
+        .filter(FrameSource::hasFailed)
+        .forEach(
+            source ->
+                source
+                    .problem()
+                    .ifPresent(
+                        it ->
+                            problemLog.warn(
+                                it.reason(),
+                                "channel " + it.channel() + " cannot go on: " + it.reason())));
     Optional<Activity> slow = slowerThan(SLOW_NANOS);
     if (slow.isEmpty()) {
       return;

@@ -27,7 +27,7 @@ final class EarlyLeaders {
   private static final int MOST_LEADERS = 3;
 
   /** A smaller transaction is written at its commit within some 50 ms. */
-  private static final long LEAST_BYTES = Long.getLong("tidemark.earlyWriteBytes", 2 << 20);
+  private static final long LEAST_BYTES = 2 << 20;
 
   private static final int MOST_WORKERS = 4;
 

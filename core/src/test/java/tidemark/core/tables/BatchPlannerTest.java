@@ -1,0 +1,167 @@
+package tidemark.core.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.Fixtures.at;
+import static tidemark.core.Fixtures.row;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Fixtures;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.TableWrites;
+import tidemark.core.controller.Assignment;
+import tidemark.core.controller.AssignmentLimit;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Change;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Frame;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueEnd;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.schema.Catalog;
+
+/** Where batches end. The simulation shows that their rows are right. */
+class BatchPlannerTest {
+  private static final int CHANNELS = 2;
+  private static final long CUTOFF = 30;
+  private static final SiteSchema SCHEMA =
+      new SiteSchema(Catalog.of(List.of(Fixtures.table(1))), List.of());
+
+  private final BatchBounds bounds = new BatchBounds(1000);
+  private final BatchPlanner planner =
+      new BatchPlanner(
+          new BatchPlanner.Start(
+              Collections.nCopies(CHANNELS, ChannelProgress.start(at(1), QueueOffset.start(at(1)))),
+              at(1),
+              Lsn.ZERO,
+              SCHEMA),
+          new BatchPlanner.Rules(false, barrier -> barrier.name() == CUTOFF),
+          bounds,
+          new EarlyWrites(1, 1));
+
+  @Test
+  void aBatchStopsAtTheGateAndHasOneChangeForEachKey() {
+    receive(
+        0,
+        40,
+        part(10, change(Change.Kind.INSERT, "a")),
+        part(20, change(Change.Kind.UPDATE, "b")),
+        part(40, change(Change.Kind.UPDATE, "c")));
+    receive(1, 40);
+
+    List<Job> jobs = jobsUpTo(35);
+
+    assertThat(ends(jobs)).containsExactly(35L);
+    TableWrites writes = jobs.get(0).shares().get(0).changes().writes().get(0);
+    assertThat(writes.inserted()).extracting(it -> it.row().text(1)).containsExactly("b");
+    assertThat(writes.updated()).isEmpty();
+    assertThat(writes.passing()).isEmpty();
+  }
+
+  @Test
+  void schemaChangesShareABatchButACutoffEndsItAndNothingIsFoldedAcrossEither() {
+    receive(
+        0,
+        50,
+        part(10, change(Change.Kind.INSERT, "a")),
+        part(20, barrier(20, "ddl")),
+        part(25, change(Change.Kind.UPDATE, "b")),
+        part(30, barrier(CUTOFF, "cut-off")),
+        part(40, barrier(40, "ddl")),
+        part(50, change(Change.Kind.UPDATE, "c")));
+    receive(1, 50, part(20, barrier(20)), part(30, barrier(CUTOFF)), part(40, barrier(40)));
+
+    List<Job> jobs = jobsUpTo(50);
+
+    assertThat(ends(jobs)).containsExactly(30L, 50L);
+    assertThat(jobs.stream().flatMap(job -> job.barriers().stream()))
+        .extracting(StagedChanges.Barrier::name)
+        .containsExactly(20L, 30L, 40L);
+    assertThat(
+            jobs.stream()
+                .flatMap(job -> job.shares().stream())
+                .flatMap(share -> share.changes().writes().stream()))
+        .hasSize(3);
+  }
+
+  @Test
+  void aBacklogIsCutIntoBatchesOfBoundedSizeAndSmallerOnesAfterAFailure() {
+    for (int commit = 10; commit <= 400; commit += 10) {
+      receive(
+          0,
+          commit,
+          part(
+              commit,
+              change(commit == 10 ? Change.Kind.INSERT : Change.Kind.UPDATE, "x".repeat(200))));
+    }
+    receive(1, 400);
+
+    assertThat(ends(jobsUpTo(120))).containsExactly(40L, 80L, 120L);
+    bounds.failed();
+    assertThat(ends(jobsUpTo(190))).containsExactly(130L, 150L, 190L);
+  }
+
+  private List<Job> jobsUpTo(long gate) {
+    List<QueueEnd> ends = new ArrayList<>();
+    for (int channel = 0; channel < CHANNELS; channel++) {
+      QueueOffset end = planner.received(channel);
+      ends.add(
+          new QueueEnd(
+              new DurableWatermark(end.frames(), end.bytes(), end.watermark()),
+              QueueEnd.Segment.NONE));
+    }
+    AssignmentLimit limit =
+        new AssignmentLimit(
+            new Assignment("", 1, List.of(0, 1), 1), at(gate), TimedLsn.MAX, Lsn.MAX, ends);
+    List<Job> jobs = new ArrayList<>();
+    for (Optional<Job> job;
+        (job =
+                planner.next(
+                    limit,
+                    (channel, stream, after) -> Optional.empty(),
+                    BatchPlanner.Spread.IN_TURN,
+                    0))
+            .isPresent(); ) {
+      jobs.add(job.get());
+      if (!job.get().barriers().isEmpty()) {
+        planner.schemaChanged(SCHEMA, false);
+      }
+    }
+    return jobs;
+  }
+
+  private static List<Long> ends(List<Job> jobs) {
+    return jobs.stream()
+        .flatMap(job -> job.end().stream())
+        .map(end -> end.to().lsn().bits())
+        .toList();
+  }
+
+  private void receive(int channel, long watermark, FrameItem... items) {
+    ByteWriter body = new ByteWriter(64);
+    Arrays.stream(items).forEach(item -> item.writeTo(body));
+    QueueOffset start = planner.received(channel);
+    planner.receive(
+        channel,
+        new Frame(channel, 1, start.frames() == 0, start, at(watermark), false, body.toArray()));
+  }
+
+  private static FrameItem part(long commit, Change change) {
+    return new FrameItem.Part(at(commit), 0, FrameItem.NO_STREAM, List.of(change));
+  }
+
+  private static Change change(Change.Kind kind, String value) {
+    return new Change(kind, 1, 0, 0, row("1", value, ""));
+  }
+
+  private static Change barrier(long name, String... schemaChange) {
+    return new Change(Change.Kind.BARRIER, 0, 0, name, row(schemaChange));
+  }
+}

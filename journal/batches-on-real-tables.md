@@ -1,0 +1,88 @@
+# Batches on real tables
+
+**Problem.** On real tables there are no row versions to hide a half-applied transaction. So all channels' parts up to one LSN have to commit in one
+transaction, and that commit publishes. Everything that the gate did between "applied" and "published" had to move to before the commit, or go.
+
+## Folding: today's workers, one for each channel
+
+| Option | |
+|---|---|
+| A new fold over all channels, straight from the frames' bytes | The first plan. It would have repeated the chain of frames, attempts, staged chunks, rollbacks, deferred changes and their replay: some 700 lines that the simulation has searched for long |
+| **`Worker` and `Batch` as they are, side by side** | Chosen. A key belongs to one channel, so the shares never meet. The planner only gives all workers one target, and answers their questions about barriers itself |
+
+Two things were added to them: no passing versions, and moves (below). See [the figures](#where-the-time-goes) for what the fold costs.
+
+There are no lanes in Java. The extension deals a job's rows to its workers by key.
+
+## Where a batch ends
+
+A batch takes the gate, or the lowest LSN up to which all channels have frames in memory, or about 10 MB of frames. A part that is larger is written in several jobs
+of the same transaction, so memory is bounded. A barrier ends a job and not the batch, which takes up to 256 of them. A cut-off ends the batch.
+
+While the replica keeps up, the next job is **not** prepared during the last. That job would be cut a whole cycle earlier, and what arrived meanwhile would wait for the one after it.
+With more than 192 kB waiting, it is prepared on other threads. After a barrier the planner waits for the new catalog from the replica. It could compute that itself, but the replica may close a table there.
+
+## A changed key with an unchanged TOAST value
+
+| Option | |
+|---|---|
+| Read the old row as text, as the other layout does | Writes the value again, and needs a key look-up in SQL for every type |
+| **Move the row in place** | The old key's channel writes what came before and waits. The new key's channel then moves the row, in a job without its other rows. The source's order rules out a deadlock |
+
+That takes about three jobs for each move on a channel, so an update of a million such keys is slow. It was not measured.
+
+## What the gate still decides
+
+To send a limit is now to propose that LSN (`CommitLimit`).
+
+| Duty | Before | Now |
+|---|---|---|
+| Checks of the server | Before the gate's first publication | The limit is zero unless the gate's session stands |
+| Roles before commits | Delivered before each publication | The limit does not rise until a delivery has ended that began after the change |
+| The gate's term; the site nodes' permission | In `publish.sql` | In `publish_batch()`, with the term of the gate that sent the limit |
+| What a restarted server must reach | The highest proposal | The highest limit |
+
+If the limit were the gate, a restarted server would stay closed for its whole backlog. So it is at most 256 MB of WAL ahead of what is written.
+**That is weaker than before:** a server whose apply is stuck, and that restarts, refuses readers until apply moves. The apply node knows exactly what it has tried to commit,
+and could tell the gate. That needs a report that is known to be later than the restart, and is not built.
+
+## Waiting for a closed table
+
+A site that waits may not end a batch where a table is closed, so closure, load and reopening are one transaction. Usually the gate holds the site until all three are in the queues.
+After a failure on the replica it does not, and the batch stays open at the gate. It gives up after 5 idle seconds, and tries again after 1 to 30.
+
+The first design stopped there, and the simulation stood still in 10 of 300 seeds: the open batch frees no frames, the queues fill, and the rest of the resync never comes.
+Any table that is larger than the queues would have done that.
+
+| Option | |
+|---|---|
+| Park the frames on the replica | A second cursor for everything that trims, and still one transaction for hours |
+| Commit, and refuse all readers until the table is open | Keeps the gate's bounds as they are, but one table would close all |
+| **Go on with that table closed, once the queues are full** | Its readers get 40001, and all others are served. The gate first notes in ZooKeeper and on the source that the site has ceased to wait, as when the setting changes |
+
+## Large transactions
+
+Their chunks are staged by the batches, as before. Once 2 MB are, a leader of their own reads the committed chunks and writes them (`EarlyWrites`), three such at most.
+A chunk follows all earlier parts of its channel, so "staged and committed" is exactly the condition under which it may be written. At the commit, the batches stop one byte before it,
+and the next is written on that leader. Finding the commit by looking ahead would decode every frame twice; the planner starts over instead, which costs one more read of the queues.
+
+A batch that waits for such a leader's lock has it rolled back within 20 ms. The same follows a rollback of written rows, or a change to one of its tables. After three restarts it waits for the commit.
+A channel stops at its first chunk with a barrier, a large value, a moved row, a keyless delete or a closed table. Savepoints of the replica are not used.
+
+## What the simulation found
+
+`TABLES` and `CLUSTER_TABLES` play the existing kinds on one site of real tables. 12,000 and 3,000 seeds pass.
+
+| Finding | Seeds | Cause |
+|---|---|---|
+| Apply stood still, or missed a row, after a move | 261 of 300 | The delete of a moved row's old key does not carry the handover's id. That was a misreading. It also stopped the bench's `core` |
+| A waiting site stood still | 10 of 300 | Full queues, above |
+| A channel never asked for frames | 1 of 1,000 | A frame can hold a part above its own watermark, and that filled the buffer |
+| **A rolled-back delete was committed** | 1 of 1,000 | The gate does not wait for a rollback, which is no part. With manifests it passed the commit while one channel's rollback was unsent. Now every channel with early rows must have a part |
+| An assignment waited for trimmed frames | 9 of 5,000 | Another node had had the channels meanwhile, and only a commit would have shown that |
+| A waiting site rested for ever | 1 of 2,000 | It waited for the limit to pass where it had given up, and the limit follows what is written |
+
+Three sabotages were **not** caught, and were left out. Ignoring the term, and ignoring the permission, passed 600 seeds each; both need an old disk at the right moment.
+A batch that writes over an early leader's rows passed 2,000: such a leader is always rolled back before its commit, so the lock matters only for how long the batch waits.
+
+## Where the time goes
