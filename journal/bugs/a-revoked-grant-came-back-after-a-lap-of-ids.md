@@ -20,4 +20,7 @@ The replica's guard against grants on placeholders uses the same function. It ha
 **Limits.** SQL cannot see that a row is frozen. So one still passes whose old `xmin` is exactly an id of this transaction, of a savepoint that another open transaction has released, or of one that began after the last commit.
 That is a few ids in 2^32, and does harm only if that very object is changed before the transaction commits.
 
-**Test.** `AgedSourceTest`. It needs Debian's `pg_resetwal`, which the fetched servers lack.
+**Checked.** 70 tests passed once on PostgreSQL 18 with sources that were frozen and taken to 50 million ids short of a lap just before Tidemark started, 20 servers in all: `SchemaChangeTest`, `SchemaTrackingTest`, `OldSnapshotsTest`,
+`ChangedRolesTest`, `RandomRightsTest`, `ReadLimitsTest` and `SourceDefinitionsTest`. A temporary call of `Counters` in `Replication.start` did that. What a test creates after the start is not old.
+
+**Test.** `AgedSourceTest`. It needs Debian's `pg_resetwal`, which the fetched servers lack. Its `GRANT` fails without the fix. Its `SET TABLESPACE` passes either way, for a reason that was not traced; the finder's case of that passes now.

@@ -18,4 +18,6 @@ After a revocation on a schema or a `SECURITY DEFINER` routine, every statement 
 
 **Cost.** After a revocation, all sessions plan their statements on replicated tables again. A reader that keeps its right gets 40001 too, if its statement is being planned at that moment.
 
+**Limits.** The check is in the views of the layout `versions`. Real tables do not have it.
+
 **Test.** `ChangedRolesTest.aStatementThatHasMissedARevokeReadsNoLaterCommit`. A head refuses that test's transaction anyway, so the narrow window there has no test.
