@@ -1,5 +1,6 @@
 package tidemark.core.wal;
 
+import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +34,9 @@ final class OpenTransaction {
   private boolean wroteAnyCatalog;
 
   /** The subtransactions that have written any record and were not rolled back, in order. */
-  private final List<Integer> subXids = new ArrayList<>();
+  private int[] subXids = {};
+
+private int subXidCount;
 
   private List<Change> changes = new ArrayList<>();
   private long changeBytes;
@@ -72,15 +75,22 @@ final class OpenTransaction {
 
   /** A parent may write its first record after its child did, so the ID need not come last. */
   void addSubXid(int subXid) {
-    int index = subXids.size();
-    while (index > 0 && subXids.get(index - 1) - subXid > 0) {
+    int index = subXidCount;
+    while (index > 0 && subXids[index - 1] - subXid > 0) {
       index--;
     }
-    subXids.add(index, subXid);
+    if (subXidCount == subXids.length) {
+      subXids = Arrays.copyOf(subXids, subXidCount + subXidCount / 2 + 4);
+    }
+    System.arraycopy(subXids, index, subXids, index + 1, subXidCount++ - index);
+    subXids[index] = subXid;
   }
 
-  List<Integer> subXids() {
-    return subXids;
+  /** Forgets its subtransactions from that ID on, and tells {@code forgotten} of each. */
+  void removeSubXids(int from, IntConsumer forgotten) {
+    while (subXidCount > 0 && subXids[subXidCount - 1] - from >= 0) {
+      forgotten.accept(subXids[--subXidCount]);
+    }
   }
 
   void add(Change change) {
@@ -152,11 +162,11 @@ final class OpenTransaction {
 
   /** Why this commit cannot be delivered, if it cannot. */
   Optional<UndecodableWalException> failureAt(TransactionEnd commit) {
-    if (undecodable != null || subXids.isEmpty()) {
+    if (undecodable != null || subXidCount == 0) {
       return Optional.ofNullable(undecodable);
     }
     int[] committed = IntStream.of(commit.subXids()).sorted().toArray();
-    return subXids.stream().allMatch(subXid -> Arrays.binarySearch(committed, subXid) >= 0)
+    return Arrays.stream(subXids, 0, subXidCount).allMatch(subXid -> Arrays.binarySearch(committed, subXid) >= 0)
         ? Optional.empty()
         : Optional.of(
             new UndecodableWalException(
@@ -169,9 +179,7 @@ final class OpenTransaction {
     while (!changes.isEmpty() && changes.get(changes.size() - 1).xid() - subXid >= 0) {
       countChanges(-changes.remove(changes.size() - 1).heapBytes());
     }
-    while (!subXids.isEmpty() && subXids.get(subXids.size() - 1) - subXid >= 0) {
-      subXids.remove(subXids.size() - 1);
-    }
+    
     if (speculativeInsert != null && speculativeInsert.xid() - subXid >= 0) {
       setSpeculativeInsert(null);
     }

@@ -11,8 +11,11 @@ import tidemark.core.wal.tuple.UndecodableWalException.Reason;
 
 /** The transactions that have not ended, by their own IDs and by those of their savepoints. */
 final class OpenTransactions {
-  /** Savepoints take about 80 bytes each. This many need less than the buffered changes may. */
-  private static final int MAX_SUBTRANSACTIONS = 400_000;
+  /**
+   * This many savepoints take 22 MB. A commit's hash has a sum for no more than 2^20 ({@code
+   * SavepointSums}).
+   */
+  private static final int MAX_SUBTRANSACTIONS = 1_000_000;
 
   /** More than a server can have open, even with the leftovers of a crash. */
   private static final int MAX_TRANSACTIONS = 50_000;
@@ -76,16 +79,13 @@ final class OpenTransactions {
 
   /** Returns whether the receiver has changes that this undoes. */
   boolean rollBack(OpenTransaction transaction, int subXid) {
-    List<Integer> subXids = transaction.subXids();
-    for (int i = subXids.size() - 1; i >= 0 && subXids.get(i) - subXid >= 0; i--) {
-      bySubXid.remove(subXids.get(i));
-    }
+    transaction.removeSubXids(subXid, bySubXid::remove);
     return transaction.rollBackTo(subXid);
   }
 
   void remove(OpenTransaction transaction) {
     topLevel.remove(transaction.xid());
-    transaction.subXids().forEach(bySubXid::remove);
+    transaction.removeSubXids(transaction.xid(), bySubXid::remove);
     transaction.release();
   }
 

@@ -226,7 +226,7 @@ public final class WalDecoder {
   }
 
   private void decode(WalRecord record) {
-    if (record.topLevelXid() != 0) {
+    if (record.topLevelXid() != 0 && !isOfAnotherDatabase(record)) {
       transactions.assign(record);
     }
     catalogs.follow(record, topXidOf);
@@ -249,6 +249,11 @@ public final class WalDecoder {
       }
       default -> requireIrrelevant(record);
     }
+  }
+
+  /** A savepoint that writes to another database's table has nothing to replicate. */
+  private boolean isOfAnotherDatabase(WalRecord record) {
+    return record.resourceManager() == WalRecord.HEAP && record.database() != 0 && record.database() != database;
   }
 
   private void sequence(WalRecord record) {

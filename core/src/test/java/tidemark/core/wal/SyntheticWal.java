@@ -53,6 +53,12 @@ final class SyntheticWal {
     return heap(xid, topLevelXid, 0x00, TABLE, tuple, new byte[] {1, 0, 0x08});
   }
 
+  static Draft insertInAnotherDatabase(int xid, int topLevelXid) {
+    Draft insert = insert(xid, topLevelXid, 0);
+    ByteBuffer.wrap(insert.body()).order(ByteOrder.LITTLE_ENDIAN).putInt(15, DATABASE + 1);
+    return insert;
+  }
+
   /** For {@link #LZ4_OF_X}. */
   static Draft compressedInsert(int xid, int storedBytes, int textBytes) {
     ByteBuffer tuple = ByteBuffer.wrap(tuple(storedBytes)).order(ByteOrder.LITTLE_ENDIAN);

@@ -1,5 +1,7 @@
 package tidemark.core.wal;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.core.wal.SyntheticCatalogs.tableRow;
@@ -69,10 +71,24 @@ class WalDecoderMemoryTest {
   }
 
   @Test
+  void aMillionSavepointsAreFollowedAndThoseOfOtherDatabasesDoNotCount() {
+    decoder = new WalDecoder(SyntheticCatalogs.follower(), SyntheticWal.NO_LZ4, START, START, 4 << 20);
+    int[] own = IntStream.range(0, 1_000_000).map(i -> 12 + 2 * i).toArray();
+    for (int subXid : own) {
+      write(SyntheticWal.insert(subXid, 10, 0), SyntheticWal.insertInAnotherDatabase(subXid + 1, 11));
+    }
+    write(SyntheticWal.abort(own[999_000]));
+    write(SyntheticWal.commit(11, IntStream.of(own).map(subXid -> subXid + 1).toArray()));
+    write(SyntheticWal.commit(10, Arrays.copyOf(own, 999_000)));
+    assertThat(counts['I']).isBetween(999_000, 1_000_000);
+    assertThat(counts['C']).isOne();
+  }
+
+  @Test
   void savepointsAreLimited() {
     assertTooLarge(
         () -> {
-          for (int subXid = 11; subXid < 500_000; subXid++) {
+          for (int subXid = 11; subXid <= 11 + 1_000_000; subXid++) {
             write(SyntheticWal.insert(subXid, 10, 0));
           }
         });
