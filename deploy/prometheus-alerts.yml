@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: The physical decoder's output differed from pgoutput's, so the replica may have wrong rows.
 
+      - alert: TidemarkDecoderFallback
+        expr: max by (job) (tidemark_decoder_fell_back) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The physical decoder cannot be used, so the source's walsender decodes, several times slower.
+
       - alert: TidemarkChannelProblem
         expr: count by (job) (max by (job, channel) (min_over_time(tidemark_channel_has_problem[5m])) == 1)
         for: 1m

@@ -25,7 +25,8 @@ CONDITIONS = """
 STATUS_FIELDS = {
     "": "state summary consistent_lsn gate_lsn lag_ms lag_bytes waiting_for closed_is_known closed throttled copying warnings concerns capture",
     "channels": "channel tables watermark_lsn resolved_lsn lag_ms queued_bytes node problem", "source": "lsn read_lsn retained_bytes limit_bytes problem refused",
-    "queues": "bytes cap_bytes", "decoding": "decoder reason fallbacks last_fallback audited_transactions mismatch",
+    "queues": "bytes cap_bytes",
+    "decoding": "decoder reason fallbacks last_fallback audited_transactions mismatch fell_back proven_release",
     "nodes": "name host roles up leads channels problem safe_to_stop", "copies": "name state consistent_lsn lag_ms read problem",
     "sites": "name state summary consistent_lsn gate_lsn lag_ms waiting_for closed readable head"}
 

@@ -1,12 +1,11 @@
 package tidemark.core.handover;
 
 import java.util.Map;
-import java.util.Optional;
 
 /**
- * The releases of PostgreSQL whose WAL is decoded without being asked for. Minor releases have
- * added blocks to heap records and changed the header of composite values, so a newer one may
- * change what the decoder cannot notice. {@code docs/testing.md} says how to add one.
+ * The releases of PostgreSQL that Tidemark's tests have been run against. Minor releases have added
+ * blocks to heap records and changed the header of composite values, so with {@code decoding =
+ * "auto"} a newer one has to pass a trial first. {@code docs/testing.md} says how to add one.
  */
 public final class CheckedReleases {
   private static final Map<Integer, Integer> NEWEST_MINOR =
@@ -14,15 +13,13 @@ public final class CheckedReleases {
 
   private CheckedReleases() {}
 
-  /** Why {@code decoding = "auto"} leaves this {@code server_version_num} to the walsender. */
-  public static Optional<String> obstacle(int version) {
-    int major = version / 10_000;
-    int minor = version % 10_000;
-    return minor <= NEWEST_MINOR.getOrDefault(major, -1)
-        ? Optional.empty()
-        : Optional.of(
-            ("This Tidemark has not been checked against the WAL of PostgreSQL %d.%d. Upgrade"
-                    + " Tidemark, or set decoding = \"physical\" to decode it all the same.")
-                .formatted(major, minor));
+  /** {@code version} is a {@code server_version_num}. */
+  public static boolean includes(int version) {
+    return version % 10_000 <= NEWEST_MINOR.getOrDefault(version / 10_000, -1);
+  }
+
+  /** Such as 18.8. */
+  public static String nameOf(int version) {
+    return version / 10_000 + "." + version % 10_000;
   }
 }

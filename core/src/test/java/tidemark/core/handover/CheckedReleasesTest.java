@@ -6,11 +6,10 @@ import org.junit.jupiter.api.Test;
 
 class CheckedReleasesTest {
   @Test
-  void onlyANewerReleaseIsLeftToTheWalsender() {
-    assertThat(CheckedReleases.obstacle(150_000)).isEmpty();
-    assertThat(CheckedReleases.obstacle(170_012)).isEmpty();
-    assertThat(CheckedReleases.obstacle(170_099).orElseThrow())
-        .contains("PostgreSQL 17.99", "decoding = \"physical\"");
-    assertThat(CheckedReleases.obstacle(990_000)).isPresent();
+  void onlyANewerReleaseNeedsATrial() {
+    assertThat(CheckedReleases.includes(150_000)).isTrue();
+    assertThat(CheckedReleases.includes(170_012)).isTrue();
+    assertThat(CheckedReleases.includes(170_099)).isFalse();
+    assertThat(CheckedReleases.includes(990_000)).isFalse();
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.node.io.source.physical;
 
+import tidemark.core.handover.CheckedReleases;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,9 @@ public record DecoderChoice(String decoder, String reason) {
     if (obstacle.isPresent()) {
       return new DecoderChoice(DecoderStatus.LOGICAL, obstacle.get());
     }
+    int release = PhysicalRequirements.release(session);
+    String trial = !auto || CheckedReleases.includes(release) ? "" :
+        " PostgreSQL %s is newer than this Tidemark, so both decoders have to agree on its first commits.".formatted(CheckedReleases.nameOf(release));
     return PhysicalRequirements.tableObstacle(session, tables)
         .map(
             table ->
@@ -44,14 +48,14 @@ public record DecoderChoice(String decoder, String reason) {
         .orElse(
             new DecoderChoice(
                 DecoderStatus.PHYSICAL,
-                "The source streams its WAL to Tidemark's role, and every type can be printed."));
+                "The source streams its WAL to Tidemark's role, and every type can be printed." + trial));
   }
 
   public List<Problem> warnings(Session session, Decoding chosen) throws SQLException {
     if (decoder.equals(DecoderStatus.PHYSICAL)) {
       return List.of(everyDatabase(session));
     }
-    return chosen != Decoding.PHYSICAL
+    return chosen == Decoding.LOGICAL
         ? List.of()
         : List.of(
             new Problem(

@@ -32,12 +32,11 @@ final class PhysicalRequirements {
       throws SQLException {
     boolean auto = chosen == Decoding.AUTO;
     Optional<String> obstacle = auto ? loginObstacle(source, session) : Optional.empty();
-    if (obstacle.isEmpty()) {
-      obstacle = serverObstacle(session);
-    }
-    return obstacle.isEmpty() && auto
-        ? CheckedReleases.obstacle(Integer.parseInt(session.text("SHOW server_version_num")))
-        : obstacle;
+    return obstacle.isEmpty() ? serverObstacle(session) : obstacle;
+  }
+
+  static int release(Session session) throws SQLException {
+    return Integer.parseInt(session.text("SHOW server_version_num"));
   }
 
   /**
