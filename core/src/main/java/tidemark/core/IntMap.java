@@ -9,7 +9,7 @@ import java.util.List;
  */
 public final class IntMap<V> {
   private static final int SMALLEST_CAPACITY = 8;
-private static final int LARGEST_EMPTY_CAPACITY = 4096;
+  private static final int LARGEST_EMPTY_CAPACITY = 4096;
 
   /** A multiplier that spreads bits: 2^32 over the golden ratio. */
   private static final int ODD = 0x9E3779B9;
@@ -54,7 +54,10 @@ private static final int LARGEST_EMPTY_CAPACITY = 4096;
       }
     }
     values[free] = null;
-if (size == 0 && keys.length > LARGEST_EMPTY_CAPACITY) { clear(); } }
+    if (size == 0 && keys.length > LARGEST_EMPTY_CAPACITY) {
+      clear();
+    }
+  }
 
   public void clear() {
     keys = new int[SMALLEST_CAPACITY];

@@ -56,14 +56,17 @@ public final class DecoderTrial {
   public void fromPhysical(WalEvent event) {
     long hash = physical.observe(event);
     Hashed expected = awaited.element();
-    if (event instanceof WalEvent.Commit commit && hash != 0 && !after.covers(commit.commit().lsn())) {
+    if (event instanceof WalEvent.Commit commit
+        && hash != 0
+        && !after.covers(commit.commit().lsn())) {
       if (expected.equals(new Hashed(commit.commit().lsn(), hash))) {
         awaited.remove();
         agreed++;
       } else {
         difference = Optional.of(expected.commit().min(commit.commit().lsn()));
       }
-    } else if (event instanceof WalEvent.Keepalive keepalive && keepalive.lsn().covers(expected.commit())) {
+    } else if (event instanceof WalEvent.Keepalive keepalive
+        && keepalive.lsn().covers(expected.commit())) {
       difference = Optional.of(expected.commit());
     }
   }

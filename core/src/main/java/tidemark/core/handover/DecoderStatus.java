@@ -19,7 +19,9 @@ public record DecoderStatus(
     long fallbacks,
     String lastFallback,
     long auditedTransactions,
-    String mismatch, boolean fellBack, int provenRelease) {
+    String mismatch,
+    boolean fellBack,
+    int provenRelease) {
   public static final String PHYSICAL = "physical";
   public static final String LOGICAL = "logical";
 

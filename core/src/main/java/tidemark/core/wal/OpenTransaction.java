@@ -1,10 +1,10 @@
 package tidemark.core.wal;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import tidemark.core.IntMap;
 import tidemark.core.wal.tuple.TableLayout;
@@ -36,7 +36,7 @@ final class OpenTransaction {
   /** The subtransactions that have written any record and were not rolled back, in order. */
   private int[] subXids = {};
 
-private int subXidCount;
+  private int subXidCount;
 
   private List<Change> changes = new ArrayList<>();
   private long changeBytes;
@@ -166,7 +166,8 @@ private int subXidCount;
       return Optional.ofNullable(undecodable);
     }
     int[] committed = IntStream.of(commit.subXids()).sorted().toArray();
-    return Arrays.stream(subXids, 0, subXidCount).allMatch(subXid -> Arrays.binarySearch(committed, subXid) >= 0)
+    return Arrays.stream(subXids, 0, subXidCount)
+            .allMatch(subXid -> Arrays.binarySearch(committed, subXid) >= 0)
         ? Optional.empty()
         : Optional.of(
             new UndecodableWalException(
@@ -179,7 +180,7 @@ private int subXidCount;
     while (!changes.isEmpty() && changes.get(changes.size() - 1).xid() - subXid >= 0) {
       countChanges(-changes.remove(changes.size() - 1).heapBytes());
     }
-    
+
     if (speculativeInsert != null && speculativeInsert.xid() - subXid >= 0) {
       setSpeculativeInsert(null);
     }

@@ -3,7 +3,6 @@ package tidemark.core.wal;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.function.IntPredicate;
 import tidemark.core.IntMap;
 import tidemark.core.wal.tuple.UndecodableWalException;

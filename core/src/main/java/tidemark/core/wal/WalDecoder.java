@@ -253,7 +253,9 @@ public final class WalDecoder {
 
   /** A savepoint that writes to another database's table has nothing to replicate. */
   private boolean isOfAnotherDatabase(WalRecord record) {
-    return record.resourceManager() == WalRecord.HEAP && record.database() != 0 && record.database() != database;
+    return record.resourceManager() == WalRecord.HEAP
+        && record.database() != 0
+        && record.database() != database;
   }
 
   private void sequence(WalRecord record) {

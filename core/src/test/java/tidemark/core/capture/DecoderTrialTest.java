@@ -27,11 +27,16 @@ class DecoderTrialTest {
   void aWrongRowAndAMissingOrFurtherCommitFailIt() {
     assertFailsAt(500, physical -> physical.set(ROW, insert(50, "wrong")));
     assertFailsAt(500, physical -> physical.subList(ROW, ROW + 2).clear());
-    assertFailsAt(495, physical -> physical.addAll(ROW, List.of(insert(999, "more"), new WalEvent.Commit(999, at(495)))));
-    assertFailsAt(500, physical -> {
-      physical.subList(ROW, physical.size()).clear();
-      physical.add(new WalEvent.Keepalive(new Lsn(500)));
-    });
+    assertFailsAt(
+        495,
+        physical ->
+            physical.addAll(ROW, List.of(insert(999, "more"), new WalEvent.Commit(999, at(495)))));
+    assertFailsAt(
+        500,
+        physical -> {
+          physical.subList(ROW, physical.size()).clear();
+          physical.add(new WalEvent.Keepalive(new Lsn(500)));
+        });
   }
 
   private static void assertFailsAt(long commit, Consumer<List<WalEvent>> fault) {

@@ -1,7 +1,5 @@
 package tidemark.core.wal;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.core.wal.SyntheticCatalogs.tableRow;
@@ -10,6 +8,8 @@ import static tidemark.core.wal.SyntheticWal.START;
 import static tidemark.core.wal.SyntheticWal.TABLE;
 
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.SourceEvent;
@@ -72,10 +72,12 @@ class WalDecoderMemoryTest {
 
   @Test
   void aMillionSavepointsAreFollowedAndThoseOfOtherDatabasesDoNotCount() {
-    decoder = new WalDecoder(SyntheticCatalogs.follower(), SyntheticWal.NO_LZ4, START, START, 4 << 20);
+    decoder =
+        new WalDecoder(SyntheticCatalogs.follower(), SyntheticWal.NO_LZ4, START, START, 4 << 20);
     int[] own = IntStream.range(0, 1_000_000).map(i -> 12 + 2 * i).toArray();
     for (int subXid : own) {
-      write(SyntheticWal.insert(subXid, 10, 0), SyntheticWal.insertInAnotherDatabase(subXid + 1, 11));
+      write(
+          SyntheticWal.insert(subXid, 10, 0), SyntheticWal.insertInAnotherDatabase(subXid + 1, 11));
     }
     write(SyntheticWal.abort(own[999_000]));
     write(SyntheticWal.commit(11, IntStream.of(own).map(subXid -> subXid + 1).toArray()));

@@ -83,7 +83,7 @@ class AlertsTest {
     prometheus.expectAlerts(with(well, "tidemark_queue_bytes", 16e9), "QueuesFilling");
     prometheus.expectAlerts(with(well, "tidemark_throttled", 1), "Throttled");
     prometheus.expectAlerts(with(well, "tidemark_decoder_mismatch", 1), "DecoderMismatch");
-prometheus.expectAlerts(with(well, "tidemark_decoder_fell_back", 1), "DecoderFallback");
+    prometheus.expectAlerts(with(well, "tidemark_decoder_fell_back", 1), "DecoderFallback");
     prometheus.expectAlerts(with(well, "tidemark_node_up", 0), "NodeDown");
     prometheus.expectAlerts(with(well, "tidemark_node_has_problem", 1), "NodeDown");
     prometheus.expectAlerts(well + "tidemark_copy_following{copy=\"far\"} 0\n", "CopyBehind");

@@ -121,30 +121,35 @@ class DecoderObstaclesTest {
   @Test
   void theSlotRestsWhileAnotherDatabasesTransactionHoldsItBack() throws SQLException {
     try (Postgres server = Servers.small(Version.V18);
-        Replication replication = start(createSource(server, "CREATE TABLE t (k serial PRIMARY KEY)"))) {
+        Replication replication =
+            start(createSource(server, "CREATE TABLE t (k serial PRIMARY KEY)"))) {
       Database source = replication.source();
       awaitPhysical(replication);
-      try (OpenTransaction idle = OpenTransaction.on(server.database("postgres"), "BEGIN; CREATE TABLE noise ()")) {
+      try (OpenTransaction idle =
+          OpenTransaction.on(server.database("postgres"), "BEGIN; CREATE TABLE noise ()")) {
         for (int segment = 0; segment < 6; segment++) {
           source.execute("INSERT INTO t DEFAULT VALUES", "SELECT pg_switch_wal()");
         }
-        replication.awaitRows(source, "SELECT confirmed_flush_lsn - restart_lsn > 2 ^ 26" + OURS, "t");
-        eventually(() -> {
-          String confirmed = source.value("SELECT confirmed_flush_lsn" + OURS);
-          // Longer than any pause between two advances.
-          for (int second = 0; second < 7; second++) {
-            source.execute("INSERT INTO t DEFAULT VALUES", "SELECT pg_sleep(1)");
-            assertThat(source.value("SELECT confirmed_flush_lsn" + OURS)).isEqualTo(confirmed);
-          }
-        });
+        replication.awaitRows(
+            source, "SELECT confirmed_flush_lsn - restart_lsn > 2 ^ 26" + OURS, "t");
+        eventually(
+            () -> {
+              String confirmed = source.value("SELECT confirmed_flush_lsn" + OURS);
+              // Longer than any pause between two advances.
+              for (int second = 0; second < 7; second++) {
+                source.execute("INSERT INTO t DEFAULT VALUES", "SELECT pg_sleep(1)");
+                assertThat(source.value("SELECT confirmed_flush_lsn" + OURS)).isEqualTo(confirmed);
+              }
+            });
         replication.assertSame();
         idle.execute("COMMIT");
       }
       String hasPassed = "SELECT restart_lsn >= '" + replication.sourceLsn() + "'" + OURS;
-      eventually(() -> {
-        source.execute("SELECT pg_log_standby_snapshot()", "INSERT INTO t DEFAULT VALUES");
-        assertThat(source.value(hasPassed)).isEqualTo("t");
-      });
+      eventually(
+          () -> {
+            source.execute("SELECT pg_log_standby_snapshot()", "INSERT INTO t DEFAULT VALUES");
+            assertThat(source.value(hasPassed)).isEqualTo("t");
+          });
     }
   }
 

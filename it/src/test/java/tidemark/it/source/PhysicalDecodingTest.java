@@ -481,8 +481,11 @@ class PhysicalDecodingTest {
 
   private static void assertLogicalBecause(Replication replication, String reason) {
     replication.assertSameAfter("INSERT INTO t DEFAULT VALUES");
-    eventually(() -> assertThat(decoding(replication).path("reason").asText()).contains(reason)); eventually(() -> assertThat(decoding(replication).path("fell_back").asBoolean()).isTrue());
-eventually(() -> assertThat(replication.source().rows(PHYSICAL_READER)).isEmpty()); assertThat(finish(replication.cluster().command("check"), 0)).contains("Decoder logical", reason, "its walsender will decode")
+    eventually(() -> assertThat(decoding(replication).path("reason").asText()).contains(reason));
+    eventually(() -> assertThat(decoding(replication).path("fell_back").asBoolean()).isTrue());
+    eventually(() -> assertThat(replication.source().rows(PHYSICAL_READER)).isEmpty());
+    assertThat(finish(replication.cluster().command("check"), 0))
+        .contains("Decoder logical", reason, "its walsender will decode")
         .doesNotContain("the WAL of every database");
   }
 

@@ -134,7 +134,7 @@ final class Metrics {
     set(MetricDefinition.DECODER_FALLBACKS, Labels.EMPTY, status.fallbacks());
     set(MetricDefinition.DECODER_AUDITED_TRANSACTIONS, Labels.EMPTY, status.auditedTransactions());
     flag(MetricDefinition.DECODER_MISMATCH, Labels.EMPTY, !status.mismatch().isEmpty());
-flag(MetricDefinition.DECODER_FELL_BACK, Labels.EMPTY, status.fellBack());
+    flag(MetricDefinition.DECODER_FELL_BACK, Labels.EMPTY, status.fellBack());
   }
 
   private void site(Status.Site site, Status status) {

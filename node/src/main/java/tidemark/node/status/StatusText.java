@@ -105,9 +105,13 @@ public final class StatusText {
   }
 
   private void decoder(DecoderStatus decoding) {
-    say(decoding.fellBack() ? YELLOW : PLAIN, "Decoder %s: %s".formatted(decoding.decoder(), firstLine(decoding.reason())));
+    say(
+        decoding.fellBack() ? YELLOW : PLAIN,
+        "Decoder %s: %s".formatted(decoding.decoder(), firstLine(decoding.reason())));
     if (decoding.fellBack()) {
-      say(YELLOW, "        Warning: the walsender is several times slower. Remove the cause, or set decoding = \"logical\".");
+      say(
+          YELLOW,
+          "        Warning: the walsender is several times slower. Remove the cause, or set decoding = \"logical\".");
     }
     if (decoding.fallbacks() > 0 && decoding.decoder().equals(DecoderStatus.PHYSICAL)) {
       say(

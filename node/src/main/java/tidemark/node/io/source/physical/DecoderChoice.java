@@ -1,10 +1,10 @@
 package tidemark.node.io.source.physical;
 
-import tidemark.core.handover.CheckedReleases;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.core.handover.CheckedReleases;
 import tidemark.core.handover.DecoderStatus;
 import tidemark.node.base.config.Decoding;
 import tidemark.node.base.postgres.Database;
@@ -36,8 +36,11 @@ public record DecoderChoice(String decoder, String reason) {
       return new DecoderChoice(DecoderStatus.LOGICAL, obstacle.get());
     }
     int release = PhysicalRequirements.release(session);
-    String trial = !auto || CheckedReleases.includes(release) ? "" :
-        " PostgreSQL %s is newer than this Tidemark, so both decoders have to agree on its first commits.".formatted(CheckedReleases.nameOf(release));
+    String trial =
+        !auto || CheckedReleases.includes(release)
+            ? ""
+            : " PostgreSQL %s is newer than this Tidemark, so both decoders have to agree on its first commits."
+                .formatted(CheckedReleases.nameOf(release));
     return PhysicalRequirements.tableObstacle(session, tables)
         .map(
             table ->
@@ -48,7 +51,8 @@ public record DecoderChoice(String decoder, String reason) {
         .orElse(
             new DecoderChoice(
                 DecoderStatus.PHYSICAL,
-                "The source streams its WAL to Tidemark's role, and every type can be printed." + trial));
+                "The source streams its WAL to Tidemark's role, and every type can be printed."
+                    + trial));
   }
 
   public List<Problem> warnings(Session session, Decoding chosen) throws SQLException {

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tidemark.core.handover.CheckedReleases;
 import tidemark.core.wal.CatalogFollower;
 import tidemark.core.wal.catalog.Layouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
