@@ -54,7 +54,13 @@ class OperatingRealTablesTest {
         replication.run().kill();
       }
       source.execute("UPDATE items SET v = 2 WHERE k % 3 = 0");
-      replication.run().restart();
+      try (InjectionPoint created = cluster.attach("tables-created")) {
+        replication.run().restart();
+        created.awaitReached(TIMEOUT);
+        source.execute("VACUUM FULL items_1"); // The sync leaves it out, and keeps the other.
+      }
+      replication.awaitOpen();
+      assertThat(replication.run().log()).contains("could not be read");
       replication.assertSame();
       assertThat(SiteLayouts.of(replica)).isEqualTo(Layout.TABLES);
 

@@ -91,6 +91,7 @@ public final class InitialSync {
                       new TableSync(scope, snapshot, router.route(table.id()).orElseThrow(), meter))
               .toList();
       create(scope, tables, since, connections, first);
+      InjectionPoints.reach("tables-created");
       load(scope, tables, meter, connections);
       snapshot.release();
       InjectionPoints.reach("rows-loaded");

@@ -1,5 +1,7 @@
 package tidemark.node.io.replica.tables;
 
+import java.util.Objects;
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -68,19 +70,31 @@ final class RealSchema {
     return tables.containsKey(id) || parents.containsKey(id);
   }
 
-  /** Whether the two catalogs say the same of the relation itself. Its family may still differ. */
-  boolean agreesOn(int id, RealSchema other) {
-    return inputs(id).equals(other.inputs(id));
+  /** The relations of which the two catalogs say something else. Their families may differ too. */
+  Set<Integer> differingFrom(RealSchema other) {
+    Set<Integer> ids = new HashSet<>();
+    addDiffering(tables, other.tables, ids);
+    addDiffering(parents, other.parents, ids);
+    addDiffering(catalog.source().relations(), other.catalog.source().relations(), ids);
+    addDiffering(catalog.closed(), other.catalog.closed(), ids);
+    addDiffering(catalog.limits().declared(), other.catalog.limits().declared(), ids);
+    addDiffering(catalog.limits().inForce(), other.catalog.limits().inForce(), ids);
+    return ids;
   }
 
-  private List<?> inputs(int id) {
-    return Arrays.asList(
-        tables.get(id),
-        parents.get(id),
-        catalog.source().relations().get(id),
-        catalog.closed().containsKey(id),
-        catalog.limits().on(id),
-        catalog.limits().hasOwnRowSecurity(id));
+  /** Successive catalogs share what has not changed, so most comparisons end at the reference. */
+  private static <V> void addDiffering(Map<Integer, V> some, Map<Integer, V> others, Set<Integer> ids) {
+    int onlyHere = 0;
+    for (Map.Entry<Integer, V> each : some.entrySet()) {
+      V other = others.get(each.getKey());
+      if (!Objects.equals(each.getValue(), other)) {
+        ids.add(each.getKey());
+        onlyHere += other == null ? 1 : 0;
+      }
+    }
+    if (others.size() > some.size() - onlyHere) {
+      ids.addAll(Sets.difference(others.keySet(), some.keySet()));
+    }
   }
 
   /** These relations, and all that are above, below or beside them. */

@@ -136,12 +136,10 @@ final class SchemaScript {
   private void classify() {
     Set<Integer> brokenTypes = before.catalog().typesBrokenIn(after.catalog());
     Set<Integer> differing = new HashSet<>(effects.emptied());
-    Stream.concat(before.ids().stream(), after.ids().stream())
-        .filter(
-            id ->
-                !before.agreesOn(id, after)
-                    || (!brokenTypes.isEmpty() && before.get(id).source().uses(brokenTypes)))
-        .forEach(differing::add);
+    differing.addAll(before.differingFrom(after));
+    if (!brokenTypes.isEmpty()) {
+      before.ids().stream().filter(id -> before.get(id).source().uses(brokenTypes)).forEach(differing::add);
+    }
     for (int id : after.withFamilies(before.withFamilies(differing))) {
       if (before.has(id)
           && after.has(id)

@@ -202,7 +202,8 @@ final class TableMigrator {
     Set<Integer> standIns = new HashSet<>(target.reductions().keySet());
     Set<Integer> replaced =
         new HashSet<>(quarantined.isEmpty() ? Set.of() : present().reductions().keySet());
-    standIns.removeIf(id -> replaced.remove(id) && before.agreesOn(id, after));
+    Set<Integer> differing = standIns.isEmpty() ? Set.of() : before.differingFrom(after);
+    standIns.removeIf(id -> replaced.remove(id) && !differing.contains(id));
     replaced.addAll(standIns);
     Set<Integer> emptied = new HashSet<>(outcome.emptied());
     emptied.addAll(released);
