@@ -142,6 +142,22 @@ class RealTablesTest {
   }
 
   @Test
+  void aTransactionThatHasMissedARevokeReadsNoLaterCommit() throws SQLException {
+    replication.assertSameAfter(
+        "CREATE TABLE wages (k int); CREATE VIEW paid AS TABLE wages; GRANT SELECT ON wages, paid TO " + READER);
+    for (String relation : List.of("wages", "paid")) {
+      try (Connection reader = replica.connectAsReader()) {
+        outcome(reader, "PREPARE counting AS SELECT count(*) FROM " + relation);
+        eventually(() -> assertThat(outcome(reader, "ROLLBACK; BEGIN; EXECUTE counting")).hasSize(1));
+        source.execute("REVOKE SELECT ON %s FROM %s".formatted(relation, READER), "INSERT INTO wages VALUES (1)");
+        replication.catchUp();
+        assertThat(outcome(reader, "EXECUTE counting")).as(relation).isIn("40001", "42501");
+      }
+    }
+    eventually(() -> assertThat(replica.rows("SELECT FROM tidemark_data.guarded_table WHERE relation = 0 AND asks")).isEmpty());
+  }
+
+  @Test
   void aRollOfPartitionsWaitsForNoReaderAndEndsNone() throws SQLException {
     String roll =
         "CREATE TABLE days_%1$d PARTITION OF days FOR VALUES IN (%1$d); INSERT INTO days VALUES (%1$d); DROP TABLE days_%2$d";

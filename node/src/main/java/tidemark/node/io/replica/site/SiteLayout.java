@@ -47,6 +47,6 @@ public interface SiteLayout {
   /** Which of these quarantined relations the copy could now hold in full. It changes nothing. */
   Set<Integer> restorable(Session session, Set<Integer> relations) throws SQLException;
 
-  /** Builds indexes in the background, and does what else schema changes have left. Never ends. */
-  void keepUp(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception;
+  /** Builds and drops indexes in the background. It never returns. */
+  void keepIndexes(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception;
 }

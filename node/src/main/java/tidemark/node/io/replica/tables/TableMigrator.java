@@ -32,11 +32,11 @@ import tidemark.node.io.replica.view.FreedNames;
  * is quarantined, and one that gets new rows leaves quarantine. It remembers what the copy has, so
  * it must not be used after a rollback.
  */
-final class TableMigrator {
+public final class TableMigrator {
   private static final String CHANGE = "SELECT * FROM tidemark_data.change_tables(?, ?)";
 
   /** A schema change, and the commit that it belongs to. */
-  record Change(SchemaChange change, Lsn commit) {}
+  public record Change(SchemaChange change, Lsn commit) {}
 
   /** One change as it is to be made. */
   private record Step(
@@ -53,7 +53,7 @@ final class TableMigrator {
   private int touchedRelations;
   private boolean hasNewLabels;
 
-  TableMigrator(Session session) throws SQLException {
+  public TableMigrator(Session session) throws SQLException {
     this.session = session;
     hasVirtualColumns = TablesLayout.hasVirtualColumns(session);
     catalogs = new CatalogVersions(session);
@@ -78,41 +78,41 @@ final class TableMigrator {
     return restorable;
   }
 
-  Catalog source() {
+  public Catalog source() {
     return latest.source();
   }
 
-  List<QuarantinedRelation> quarantined() {
+  public List<QuarantinedRelation> quarantined() {
     return quarantined;
   }
 
   /** By the source's OID, the replica's. */
-  Map<Integer, Integer> oids() {
+  public Map<Integer, Integer> oids() {
     return oids;
   }
 
   /** How many relations this transaction has locked for a change. */
-  int touchedRelations() {
+  public int touchedRelations() {
     return touchedRelations;
   }
 
   /** Whether this transaction has given an enum a label, which no row may have until it commits. */
-  boolean hasNewLabels() {
+  public boolean hasNewLabels() {
     return hasNewLabels;
   }
 
-  void committed() {
+  public void committed() {
     touchedRelations = 0;
     hasNewLabels = false;
   }
 
-  void quarantine(int table, Lsn from, String error) throws SQLException {
+  public void quarantine(int table, Lsn from, String error) throws SQLException {
     quarantine.add(source(), table, from, error);
     quarantined = quarantine.inForce();
   }
 
   /** {@code records} is a script to run with the changes. */
-  void make(List<Change> changes, String records) throws SQLException {
+  public void make(List<Change> changes, String records) throws SQLException {
     if (!quarantined.isEmpty()
         || !source().equals(latest.catalog())
         || !tryTogether(changes, records)) {

@@ -53,7 +53,7 @@ public final class TablesLayout implements SiteLayout {
   @Override
   public String installScript() {
     return Stream.of(
-                "install.sql", "guards.sql", "changes.sql", "partitions.sql", "publish-batch.sql")
+                "install.sql", "revocations.sql", "guards.sql", "changes.sql", "partitions.sql", "publish-batch.sql")
             .map(name -> Sql.load(getClass(), name))
             .collect(Collectors.joining("", Extension.OWN_SESSION + ";\n", ""))
         + ReaderSchema.pinSearchPath()
@@ -92,8 +92,8 @@ public final class TablesLayout implements SiteLayout {
   }
 
   @Override
-  public void keepUp(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception {
-    new TableUpkeep(session).run();
+  public void keepIndexes(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception {
+    new RealIndexBuilder(session).run();
   }
 
   static boolean hasVirtualColumns(Session server) throws SQLException {

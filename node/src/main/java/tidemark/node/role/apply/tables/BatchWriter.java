@@ -18,7 +18,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.tables.LeaderSchema;
-import tidemark.node.io.replica.tables.LeaderSchemas;
+import tidemark.node.io.replica.tables.leader.LeaderSchemas;
 
 /**
  * Writes jobs and commits batches. That happens on the assignment's own leader, but for the commit

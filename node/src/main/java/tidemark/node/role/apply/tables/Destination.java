@@ -8,7 +8,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.tables.LeaderSchemas;
+import tidemark.node.io.replica.tables.leader.LeaderSchemas;
 
 /** The server that an assignment writes to, and the settings under which it began. */
 public record Destination(Config config, Replica replica, Assignment assignment) {

@@ -301,7 +301,7 @@ public final class CopyConnection {
         inner ->
             replica
                 .layout()
-                .keepUp(
+                .keepIndexes(
                     replica.openAsOwner(inner, "index"),
                     copy.behindHead()
                         ? Optional.empty()

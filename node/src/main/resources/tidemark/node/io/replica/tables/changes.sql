@@ -143,7 +143,7 @@ BEGIN
 END $$;
 
 -- Drops those that the source no longer has, since their expressions may fail on later rows. If a reader is in the way,
--- that is left to TableUpkeep.
+-- that is left to RealIndexBuilder.
 CREATE FUNCTION tidemark_data.drop_indexes_except(source_oid int4, wanted text[]) RETURNS void
   LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
 BEGIN
@@ -153,7 +153,7 @@ EXCEPTION WHEN lock_not_available OR dependent_objects_still_exist THEN
   NULL;
 END $$;
 
--- Builds an index at once if the table is small. Any other, and one that fails, is left to TableUpkeep.
+-- Builds an index at once if the table is small. Any other, and one that fails, is left to RealIndexBuilder.
 CREATE FUNCTION tidemark_data.index_if_small(source_oid int4, statement text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF pg_relation_size(tidemark_data.real_relation(source_oid)) <= 256 * 1024 THEN
@@ -181,7 +181,7 @@ END $$;
 -- The one way by which a table loses all its rows: when it is truncated, closed for a resync, or dropped.
 -- A table that "stays" keeps its OID, and so all that readers have built on it. A small one has its rows deleted, for which
 -- no reader waits, and which older snapshots do not see. If it is to be "refilled" after a failure, its indexes come later.
--- A table that does not stay loses its name without a lock, and is left to TableUpkeep.
+-- A table that does not stay loses its name without a lock, and is left to TableSweeper.
 CREATE FUNCTION tidemark_data.discard_rows(source_oid int4, stays bool, is_refilled bool DEFAULT false) RETURNS void
   LANGUAGE plpgsql AS $$
 DECLARE

@@ -81,7 +81,7 @@ BEGIN
   WHERE oid IN (SELECT marked.parent UNION SELECT relid FROM unnest(ARRAY[child::oid, nullif(default_partition, 0)]) top, pg_partition_tree(top));
 END $$;
 
--- One short step of TableUpkeep. Returns whether there was one to do.
+-- One short step of TableSweeper. Returns whether there was one to do.
 CREATE FUNCTION tidemark_data.sweep_tables() RETURNS bool LANGUAGE plpgsql SET lock_timeout = '5ms' AS $$
 DECLARE
   due regclass;

@@ -1,5 +1,5 @@
 -- The scripts that remove all real tables but the given ones, which are left without parents and children. The server
--- needs room for the new rows at once. The emptied tables are dropped later, by TableUpkeep.
+-- needs room for the new rows at once. The emptied tables are dropped later, by TableSweeper.
 WITH kept(id) AS (SELECT unnest(?::int4[]))
 SELECT script
 FROM (

@@ -1,5 +1,7 @@
-package tidemark.node.io.replica.tables;
+package tidemark.node.io.replica.tables.leader;
 
+import tidemark.node.io.replica.tables.LeaderSchema;
+import tidemark.node.io.replica.tables.TableMigrator;
 import java.sql.SQLException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
@@ -56,6 +58,7 @@ public final class LeaderSchemas {
     definitions =
         new DefinitionFollower(
             new Server(queues), new ReaderEviction(database, config.apply().evictAfter()));
+    scope.spawnQuietlyWithRetry("sweeping tables on " + copy.name(), inner -> TableSweeper.run(connector.open(inner)));
     scope.spawnQuietlyWithRetry(
         "reading definitions for " + copy.name(),
         inner -> definitions.watch(connector.open(inner), copy.name(), new NotCarried()));

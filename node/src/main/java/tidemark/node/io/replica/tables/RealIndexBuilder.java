@@ -14,12 +14,8 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.layout.TrustedNames;
 
-/**
- * What schema changes leave to the background. It finishes detaching partitions, drops retired
- * tables, and builds and drops indexes concurrently. A schema change may cancel the last at any
- * moment.
- */
-final class TableUpkeep {
+/** Builds and drops indexes concurrently. A schema change may cancel that at any moment. */
+final class RealIndexBuilder {
   private static final long PAUSE_MILLIS = 250;
   private static final String CANCELLED = "57014";
 
@@ -38,7 +34,7 @@ final class TableUpkeep {
   private Catalog catalog = Catalog.EMPTY;
   private Map<Integer, Table> tables = Map.of();
 
-  TableUpkeep(Session session) {
+  RealIndexBuilder(Session session) {
     this.session = session;
     catalogs = new CatalogVersions(session);
   }
@@ -52,21 +48,7 @@ final class TableUpkeep {
           tryToReconcile(tables.get(id));
         }
       }
-      while (sweep()) {
-        // Each step is a transaction of its own, which a schema change may have to wait for.
-      }
       Thread.sleep(PAUSE_MILLIS);
-    }
-  }
-
-  private boolean sweep() throws SQLException {
-    try {
-      return session.queryBoolean("SELECT tidemark_data.sweep_tables()");
-    } catch (SQLException e) {
-      if (!Database.isLockWait(e) && !CANCELLED.equals(e.getSQLState())) {
-        throw e;
-      }
-      return false;
     }
   }
 

@@ -1,5 +1,7 @@
-package tidemark.node.io.replica.tables;
+package tidemark.node.io.replica.tables.leader;
 
+import tidemark.node.io.replica.tables.LeaderSchema;
+import tidemark.node.io.replica.tables.TableMigrator;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,0 +1,32 @@
+package tidemark.node.io.replica.tables.leader;
+
+import java.sql.SQLException;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+
+/**
+ * Finishes detaching partitions, drops retired tables and forgets revocations, each once the
+ * readers that it concerns are gone. It waits for no lock.
+ */
+final class TableSweeper {
+  private static final long PAUSE_MILLIS = 200;
+
+  private TableSweeper() {}
+
+  static void run(Session session) throws SQLException, InterruptedException {
+    session.execute("SET enable_seqscan = on");
+    while (true) {
+      try {
+        session.call("SELECT tidemark_data.forget_revocations()");
+        while (session.queryBoolean("SELECT tidemark_data.sweep_tables()")) {
+          // Each step is a transaction of its own, since a schema change may be waiting for it.
+        }
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          throw e;
+        }
+      }
+      Thread.sleep(PAUSE_MILLIS);
+    }
+  }
+}
