@@ -19,6 +19,9 @@ Start here.
 | [one-reader](one-reader.md) | Why there is one replication slot, and not one for each channel |
 | [queue](queue.md) | Why the queues are in BookKeeper and not in Kafka |
 | [replica-layout](replica-layout.md) | How a table, an undo table and a view show readers the state at one LSN |
+| [two-layouts](two-layouts.md) | Real tables beside row versions: what the two share, and how the extension's guard learns the rest |
+| [ddl-on-real-tables](ddl-on-real-tables.md) | Schema changes in the transaction that writes the rows, and what one costs |
+| [real-partitions](real-partitions.md) | How a real table's partitions come and go without waiting for a reader |
 | [manifests](manifests.md) | How an idle channel's watermark advances without writes to its queue |
 | [apply-connections](apply-connections.md) | How channels share a pool of connections to the replica |
 | [channel-groups](channel-groups.md) | Groups of channels with their own connections; the size of a backlog's batches; what progress rows cost |

@@ -26,6 +26,10 @@ The extension has a flag for each database and a row for each table. Two trigger
 - `tidemark.guard()` has six rarer terms, such as a role that has lost a right on the source. Calling it for each statement would cost what real tables are meant to save. So a trigger on those terms' tables sets one flag, and only then does the extension call SQL.
   A quarantine uses the same flag, which also gives it its LSN: it closes the table only once the consistent LSN has reached it.
 
+A revocation uses it too. PostgreSQL checks privileges in a cache, which a `READ COMMITTED` transaction that has its locks does not renew: an independent test read later commits that way.
+Asking for the privilege again would read the same cache, and a lock would make each `REVOKE` wait for reports. So the members of the role that lost it are refused, on that relation, in transactions that began before the
+commit was known to have sent its invalidations. The flag stays on until those have ended.
+
 ## Row security
 
 | | Outcome |

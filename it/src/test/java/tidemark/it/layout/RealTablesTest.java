@@ -132,7 +132,7 @@ class RealTablesTest {
       replica.execute(
           "SET default_transaction_read_only = off", "GRANT SELECT ON cards TO " + READER);
       replication.catchUp();
-      assertThat(outcome(reader, "SELECT pin FROM cards"))
+      assertThat(Replication.onceOpen(() -> outcome(reader, "SELECT pin FROM cards")))
           .as("by the replica's own grant")
           .isEqualTo("42501");
 
@@ -144,17 +144,26 @@ class RealTablesTest {
   @Test
   void aTransactionThatHasMissedARevokeReadsNoLaterCommit() throws SQLException {
     replication.assertSameAfter(
-        "CREATE TABLE wages (k int); CREATE VIEW paid AS TABLE wages; GRANT SELECT ON wages, paid TO " + READER);
+        "CREATE TABLE wages (k int); CREATE VIEW paid AS TABLE wages; GRANT SELECT ON wages, paid TO "
+            + READER);
     for (String relation : List.of("wages", "paid")) {
       try (Connection reader = replica.connectAsReader()) {
         outcome(reader, "PREPARE counting AS SELECT count(*) FROM " + relation);
-        eventually(() -> assertThat(outcome(reader, "ROLLBACK; BEGIN; EXECUTE counting")).hasSize(1));
-        source.execute("REVOKE SELECT ON %s FROM %s".formatted(relation, READER), "INSERT INTO wages VALUES (1)");
+        eventually(
+            () -> assertThat(outcome(reader, "ROLLBACK; BEGIN; EXECUTE counting")).hasSize(1));
+        source.execute(
+            "REVOKE SELECT ON %s FROM %s".formatted(relation, READER),
+            "INSERT INTO wages VALUES (1)");
         replication.catchUp();
         assertThat(outcome(reader, "EXECUTE counting")).as(relation).isIn("40001", "42501");
       }
     }
-    eventually(() -> assertThat(replica.rows("SELECT FROM tidemark_data.guarded_table WHERE relation = 0 AND asks")).isEmpty());
+    eventually(
+        () ->
+            assertThat(
+                    replica.rows(
+                        "SELECT FROM tidemark_data.guarded_table WHERE relation = 0 AND asks"))
+                .isEmpty());
   }
 
   @Test

@@ -1,21 +1,20 @@
 package tidemark.node.io.replica.tables;
 
-import java.util.Objects;
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -83,7 +82,8 @@ final class RealSchema {
   }
 
   /** Successive catalogs share what has not changed, so most comparisons end at the reference. */
-  private static <V> void addDiffering(Map<Integer, V> some, Map<Integer, V> others, Set<Integer> ids) {
+  private static <V> void addDiffering(
+      Map<Integer, V> some, Map<Integer, V> others, Set<Integer> ids) {
     int onlyHere = 0;
     for (Map.Entry<Integer, V> each : some.entrySet()) {
       V other = others.get(each.getKey());

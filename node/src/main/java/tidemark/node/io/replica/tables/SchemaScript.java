@@ -138,7 +138,9 @@ final class SchemaScript {
     Set<Integer> differing = new HashSet<>(effects.emptied());
     differing.addAll(before.differingFrom(after));
     if (!brokenTypes.isEmpty()) {
-      before.ids().stream().filter(id -> before.get(id).source().uses(brokenTypes)).forEach(differing::add);
+      before.ids().stream()
+          .filter(id -> before.get(id).source().uses(brokenTypes))
+          .forEach(differing::add);
     }
     for (int id : after.withFamilies(before.withFamilies(differing))) {
       if (before.has(id)

@@ -53,7 +53,12 @@ public final class TablesLayout implements SiteLayout {
   @Override
   public String installScript() {
     return Stream.of(
-                "install.sql", "revocations.sql", "guards.sql", "changes.sql", "partitions.sql", "publish-batch.sql")
+                "install.sql",
+                "revocations.sql",
+                "guards.sql",
+                "changes.sql",
+                "partitions.sql",
+                "publish-batch.sql")
             .map(name -> Sql.load(getClass(), name))
             .collect(Collectors.joining("", Extension.OWN_SESSION + ";\n", ""))
         + ReaderSchema.pinSearchPath()
@@ -92,7 +97,8 @@ public final class TablesLayout implements SiteLayout {
   }
 
   @Override
-  public void keepIndexes(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception {
+  public void keepIndexes(Session session, Optional<DeclaredIndexes.Backup> declared)
+      throws Exception {
     new RealIndexBuilder(session).run();
   }
 

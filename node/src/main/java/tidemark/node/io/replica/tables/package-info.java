@@ -2,9 +2,9 @@
  * The layout {@code tables}, in which each of the source's tables is a real one.
  *
  * <p>{@code RealSchema} says what a catalog's relations are to be, and {@code SchemaScript} how to
- * get from one such schema to the next. {@code TableMigrator} runs that script in the
- * transaction that writes and publishes the commit's rows, so nothing ever has to be taken back.
- * {@code RealIndexBuilder} and {@code leader.TableSweeper} do what can wait. The extension refuses the readers that must not see a table, by what {@code guards.sql}
- * and {@code changes.sql} tell it.
+ * get from one such schema to the next. {@code TableMigrator} runs that script in the transaction
+ * that writes and publishes the commit's rows, so nothing ever has to be taken back. {@code
+ * RealIndexBuilder} and {@code leader.TableSweeper} do what can wait. The extension refuses the
+ * readers that must not see a table, by what {@code guards.sql} and {@code changes.sql} tell it.
  */
 package tidemark.node.io.replica.tables;

@@ -110,7 +110,8 @@ public record VersionsLayout(boolean behindHead) implements SiteLayout {
   }
 
   @Override
-  public void keepIndexes(Session session, Optional<DeclaredIndexes.Backup> declared) throws Exception {
+  public void keepIndexes(Session session, Optional<DeclaredIndexes.Backup> declared)
+      throws Exception {
     new IndexBuilder(session, declared).run();
   }
 }

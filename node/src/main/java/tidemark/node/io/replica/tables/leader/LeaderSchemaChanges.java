@@ -1,7 +1,5 @@
 package tidemark.node.io.replica.tables.leader;
 
-import tidemark.node.io.replica.tables.LeaderSchema;
-import tidemark.node.io.replica.tables.TableMigrator;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +26,8 @@ import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.follow.DefinitionFollower;
+import tidemark.node.io.replica.tables.LeaderSchema;
+import tidemark.node.io.replica.tables.TableMigrator;
 
 /** Makes a batch's schema changes and definitions on one leader's session. */
 final class LeaderSchemaChanges implements LeaderSchema {

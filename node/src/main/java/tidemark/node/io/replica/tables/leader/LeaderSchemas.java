@@ -1,7 +1,5 @@
 package tidemark.node.io.replica.tables.leader;
 
-import tidemark.node.io.replica.tables.LeaderSchema;
-import tidemark.node.io.replica.tables.TableMigrator;
 import java.sql.SQLException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Config;
@@ -15,6 +13,7 @@ import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.follow.DefinitionFollower;
 import tidemark.node.io.replica.follow.FollowingServer;
 import tidemark.node.io.replica.follow.NotCarried;
+import tidemark.node.io.replica.tables.LeaderSchema;
 
 /**
  * What the leaders of one assignment share: how long readers have been in the way, and the source's
@@ -58,7 +57,8 @@ public final class LeaderSchemas {
     definitions =
         new DefinitionFollower(
             new Server(queues), new ReaderEviction(database, config.apply().evictAfter()));
-    scope.spawnQuietlyWithRetry("sweeping tables on " + copy.name(), inner -> TableSweeper.run(connector.open(inner)));
+    scope.spawnQuietlyWithRetry(
+        "sweeping tables on " + copy.name(), inner -> TableSweeper.run(connector.open(inner)));
     scope.spawnQuietlyWithRetry(
         "reading definitions for " + copy.name(),
         inner -> definitions.watch(connector.open(inner), copy.name(), new NotCarried()));
