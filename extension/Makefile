@@ -1,7 +1,8 @@
 # make -C extension PG_CONFIG=/path/to/pg_config install
 
 MODULE_big = tidemark
-OBJS = crew.o guard.o guard_ddl.o job.o join.o rows.o target.o tidemark.o users_code.o values.o wire.o
+OBJS = crew.o guard.o guard_ddl.o guard_plan.o job.o join.o rows.o \
+	target.o tidemark.o users_code.o values.o wire.o
 EXTRA_CLEAN = compat
 PGFILEDESC = "tidemark - writes and guards a replica's tables"
 

@@ -46,7 +46,6 @@
 #include "utils/hsearch.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
-#include "utils/plancache.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
@@ -65,7 +64,7 @@ enum
 	STATE_CLOSED,
 	STATE_HINT,
 	STATE_ASKS,
-	STATE_DETACHED
+	STATE_MEMBERS
 };
 
 /* The row whose "asks" holds for all tables. */
@@ -86,7 +85,7 @@ typedef struct Guard
 	bool is_closed;
 	bool asks;
 	FullTransactionId changed;
-	FullTransactionId detached;
+	FullTransactionId members;
 } Guard;
 
 typedef struct Closure
@@ -224,9 +223,9 @@ open_states(Oid oid)
 	static const Oid types[] = {REGCLASSOID, XID8OID, TEXTOID, TEXTOID, BOOLOID, XID8OID};
 	Relation states = table_open(oid, AccessShareLock);
 	TupleDesc description = RelationGetDescr(states);
-	bool fits = states->rd_rel->relkind == RELKIND_RELATION && description->natts >= STATE_DETACHED;
+	bool fits = states->rd_rel->relkind == RELKIND_RELATION && description->natts >= STATE_MEMBERS;
 
-	for (int i = 0; i < STATE_DETACHED && fits; i++)
+	for (int i = 0; i < STATE_MEMBERS && fits; i++)
 		fits = TupleDescAttr(description, i)->atttypid == types[i];
 	if (!fits)
 		ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
@@ -255,7 +254,7 @@ xid_column(HeapTuple row, TupleDesc description, int column)
 }
 
 static void
-read_state(Oid states_oid, Guard *guard, Closure *closure)
+read_state(Oid states_oid, Snapshot snapshot, Guard *guard, Closure *closure)
 {
 	Relation states = open_states(states_oid);
 	TupleDesc description = RelationGetDescr(states);
@@ -266,15 +265,15 @@ read_state(Oid states_oid, Guard *guard, Closure *closure)
 	/* Without a snapshot, the scan takes a new one. */
 	ScanKeyInit(&key, STATE_RELATION, BTEqualStrategyNumber, F_OIDEQ,
 				ObjectIdGetDatum(guard->relation));
-	scan = systable_beginscan(states, states->rd_pkindex, OidIsValid(states->rd_pkindex), NULL, 1,
-							  &key);
+	scan = systable_beginscan(states, states->rd_pkindex, OidIsValid(states->rd_pkindex), snapshot,
+							  1, &key);
 	if ((row = systable_getnext(scan)) != NULL)
 	{
 		bool is_null;
 
 		guard->is_replicated = guard->is_listed = true;
 		guard->changed = xid_column(row, description, STATE_CHANGED);
-		guard->detached = xid_column(row, description, STATE_DETACHED);
+		guard->members = xid_column(row, description, STATE_MEMBERS);
 		guard->asks = DatumGetBool(heap_getattr(row, STATE_ASKS, description, &is_null));
 		closure->detail = text_column(row, description, STATE_CLOSED);
 		closure->hint = text_column(row, description, STATE_HINT);
@@ -284,14 +283,14 @@ read_state(Oid states_oid, Guard *guard, Closure *closure)
 }
 
 static Guard
-read_guard(Oid relation, Closure *closure)
+read_guard(Oid relation, Snapshot snapshot, Closure *closure)
 {
 	Guard guard = {.relation = relation};
 	Oid states = get_relname_relid(STATE_TABLE, get_namespace_oid(OWN_SCHEMA, true));
 
 	*closure = (Closure){NULL, NULL};
 	if (OidIsValid(states) && relation != states)
-		read_state(states, &guard, closure);
+		read_state(states, snapshot, &guard, closure);
 	if (!guard.is_replicated && has_tripwire(relation))
 	{
 		guard.is_replicated = true;
@@ -342,7 +341,7 @@ get_guard(Oid relation)
 	if (pg_atomic_read_u32(&server_state->open_guard_changes) > 0)
 		now = NOT_CACHEABLE;
 	pg_read_barrier();
-	guard = read_guard(relation, &closure);
+	guard = read_guard(relation, NULL, &closure);
 	guard.read_at = now;
 	*(Guard *) hash_search(guards, &relation, HASH_ENTER, NULL) = guard;
 	return guard;
@@ -353,6 +352,20 @@ bool
 is_guarded(Oid relation)
 {
 	return relation >= FirstNormalObjectId && get_guard(relation).refuses_changes;
+}
+
+/* The last transaction that the active snapshot sees to have changed this table's members, if any.
+ */
+TransactionId
+members_in_snapshot(Oid parent, bool *is_newest)
+{
+	Guard guard = get_guard(parent);
+	Closure closure;
+
+	*is_newest = !FullTransactionIdIsValid(guard.members) || snapshot_sees(guard.members);
+	if (!*is_newest)
+		guard = read_guard(parent, GetActiveSnapshot(), &closure);
+	return XidFromFullTransactionId(guard.members);
 }
 
 void
@@ -369,7 +382,7 @@ refuse_closed(Oid relation)
 {
 	Closure closure;
 
-	(void) read_guard(relation, &closure);
+	(void) read_guard(relation, NULL, &closure);
 	ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 			errmsg("the replicated table \"%s\" is closed", get_rel_name(relation)),
 			closure.detail != NULL ? errdetail_internal("%s", closure.detail) : 0,
@@ -419,37 +432,21 @@ check_table(const Guard *guard)
 				errhint("Run the transaction again."));
 }
 
-/* A plan that was made under an older snapshot has the partition, and stays in the cache. */
-static void
-check_member(const Guard *guard)
-{
-	if (FullTransactionIdIsValid(guard->detached) && snapshot_sees(guard->detached))
-	{
-		ResetPlanCache();
-		ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-				errmsg("the plan still has the detached partition \"%s\"",
-					   get_rel_name(guard->relation)),
-				errhint("Run the transaction again."));
-	}
-}
-
 /* Whose privileges count, or InvalidOid for a partition or child that the planner has added. */
 static Oid
 reading_role(const RangeTblEntry *entry, List *permissions)
 {
+	Oid role;
+
+	if (IsAddedByPlanner(entry))
+		return InvalidOid;
 #if PG_VERSION_NUM >= 160000
-	const RTEPermissionInfo *wanted;
-
-	if (entry->perminfoindex == 0)
-		return InvalidOid;
-	wanted = list_nth(permissions, (int) entry->perminfoindex - 1);
+	role =
+		list_nth_node(RTEPermissionInfo, permissions, (int) entry->perminfoindex - 1)->checkAsUser;
 #else
-	const RangeTblEntry *wanted = entry;
-
-	if (entry->requiredPerms == 0)
-		return InvalidOid;
+	role = entry->checkAsUser;
 #endif
-	return OidIsValid(wanted->checkAsUser) ? wanted->checkAsUser : GetUserId();
+	return OidIsValid(role) ? role : GetUserId();
 }
 
 /* The planner adds members after the tables that the query names. */
@@ -479,9 +476,7 @@ check_relations(List *range_table, List *permissions)
 		is_checked = true;
 
 		role = reading_role(entry, permissions);
-		if (!OidIsValid(role) && names_replicated_table && guard.is_listed)
-			check_member(&guard);
-		else
+		if (OidIsValid(role) || !names_replicated_table || !guard.is_listed)
 			check_table(&guard);
 		names_replicated_table |= OidIsValid(role);
 		if (OidIsValid(role) && !IsParallelWorker() && (guard.asks || all_tables_ask()))
@@ -516,6 +511,8 @@ transaction_ends(XactEvent event, void *unused)
 	if (event == XACT_EVENT_PRE_PREPARE && is_pending)
 		ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				errmsg("cannot prepare a transaction that has changed Tidemark's guards"));
+	if (event == XACT_EVENT_PRE_COMMIT && is_changing_guards)
+		announce_commit();
 	if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT)
 		return;
 

@@ -14,6 +14,7 @@
  *	rows.c		writes a task, with what target.c knows of its table and values.c reads
  *	users_code.c	finds the tables that only the leader may write
  *	guard.c		refuses reads that could be wrong, and users' writes
+ *	guard_plan.c	refuses plans whose partitions are not those of their snapshot
  *	guard_ddl.c	refuses users' DDL
  *
  * The library decides nothing about replication. It calls only exported functions, but PostgreSQL
@@ -73,6 +74,8 @@ attach_shared_memory(void)
 		pg_atomic_init_u32(&server_state->workers, 0);
 		pg_atomic_init_u64(&server_state->guard_changes, 1);
 		pg_atomic_init_u32(&server_state->open_guard_changes, 0);
+		for (int i = 0; i < MAX_COMMITTING; i++)
+			pg_atomic_init_u32(&server_state->committing[i], InvalidTransactionId);
 		SpinLockInit(&server_state->vouching_lock);
 		pg_atomic_init_u64(&server_state->vouching_changes, 1);
 		server_state->vouched = 0;
@@ -109,6 +112,7 @@ _PG_init(void)
 	next_shmem_startup = shmem_startup_hook;
 	shmem_startup_hook = attach_shared_memory;
 	install_read_guard();
+	install_plan_guard();
 	install_ddl_guard();
 }
 

@@ -23,6 +23,14 @@
 #define ERRCODE_ROW_NAMED_TWICE MAKE_SQLSTATE('T', 'M', '0', '0', '6')
 
 #define MAX_VOUCHED_DATABASES 1024
+#define MAX_COMMITTING 16
+
+/* Whether a RangeTblEntry is a partition or child, and not a relation that the query names. */
+#if PG_VERSION_NUM >= 160000
+#define IsAddedByPlanner(entry) ((entry)->perminfoindex == 0)
+#else
+#define IsAddedByPlanner(entry) ((entry)->requiredPerms == 0)
+#endif
 
 typedef struct Vouching
 {
@@ -38,6 +46,9 @@ typedef struct ServerState
 	/* Transactions that have begun to change guarded_table, and those that have not yet ended. */
 	pg_atomic_uint64 guard_changes;
 	pg_atomic_uint32 open_guard_changes;
+
+	/* The XIDs of those that are committing. See guard_plan.c. */
+	pg_atomic_uint32 committing[MAX_COMMITTING];
 
 	slock_t vouching_lock;
 	pg_atomic_uint64 vouching_changes;
@@ -58,6 +69,11 @@ extern bool database_has_guards(void);
 extern bool is_guarded(Oid relation);
 extern void refuse_change(Oid relation);
 extern void unvouch_database(Oid database);
+extern TransactionId members_in_snapshot(Oid parent, bool *is_newest);
+
+/* guard_plan.c */
+extern void install_plan_guard(void);
+extern void announce_commit(void);
 
 /* guard_ddl.c */
 extern void install_ddl_guard(void);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -153,7 +154,7 @@ class GuardTest {
 
   @ParameterizedTest
   @MethodSource(BOTH)
-  void aParentAnswersForItsPartitionsButNotWithOneThatIsDetached(Version version) {
+  void aParentShowsEachSnapshotItsOwnPartitions(Version version) {
     Database database = Replicas.newDatabase(version);
     try (Client leader = serving(database);
         Client reader = Client.owner(database)) {
@@ -163,7 +164,8 @@ class GuardTest {
       leader.run(
           """
           INSERT INTO tidemark_data.guarded_table (relation, changed) VALUES ('next', pg_current_xact_id());
-          UPDATE tidemark_data.guarded_table SET detached = pg_current_xact_id(), closed = 'It was dropped.' WHERE relation = 'part'::regclass;
+          UPDATE tidemark_data.guarded_table SET closed = 'It was dropped.' WHERE relation = 'part'::regclass;
+          SELECT tidemark_data.mark_members('parent');
           UPDATE pg_inherits SET inhdetachpending = true WHERE inhrelid = 'part'::regclass;
           UPDATE pg_class SET relhassubclass = relhassubclass WHERE relname IN ('parent', 'part')""");
 
@@ -171,10 +173,61 @@ class GuardTest {
       assertThat(reader.rows("EXECUTE cached")).containsExactly("1");
       refused(RETRY, () -> reader.run("TABLE next"));
       reader.run("ROLLBACK");
-      refused(RETRY, () -> reader.run("EXECUTE cached"));
       assertThat(reader.rows("EXECUTE cached")).isEmpty();
 
       leader.write(leader.job("part").insert(row(5)));
+    }
+  }
+
+  /**
+   * Attaches partition n with the row n, which makes the parent's rows as many as {@code t} says.
+   */
+  private static void addPartition(Client leader, int n) {
+    leader.runAsOwner("CREATE TABLE part_%d (id int CHECK (id = %<d))".formatted(n));
+    leader.run(
+        """
+        BEGIN; ALTER TABLE parent ATTACH PARTITION part_%d FOR VALUES IN (%<d); INSERT INTO part_%<d VALUES (%<d);
+        INSERT INTO tidemark_data.guarded_table (relation) VALUES ('part_%<d');
+        SELECT tidemark_data.mark_members('parent'); UPDATE t SET id = %<d; COMMIT"""
+            .formatted(n));
+  }
+
+  @ParameterizedTest
+  @MethodSource(ALL)
+  void noPlanLacksAPartitionThatItsSnapshotSees(Version version) {
+    Database database = Replicas.newDatabase(version);
+    try (Client leader = serving(database);
+        Client reader = Client.owner(database)) {
+      String query = "SELECT (SELECT count(*) FROM parent) - id FROM t";
+      leader.run("SELECT tidemark_data.mark_members('parent')");
+      reader.run("PREPARE cached AS %s; BEGIN; EXECUTE cached".formatted(query));
+      addPartition(leader, 2);
+      assertThat(reader.value("EXECUTE cached")).isEqualTo("0");
+      addPartition(leader, 3);
+      assertThat(reader.value(query)).isEqualTo("0");
+      reader.run("COMMIT");
+
+      // The planner calls this, and so waits between its snapshot and the one that runs the plan.
+      reader.run(
+          "CREATE FUNCTION pause() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0 FROM pg_advisory_xact_lock(1)'");
+      leader.run("SELECT pg_advisory_lock(1)");
+      CompletableFuture<Void> overtaken =
+          inBackground(() -> refused(RETRY, () -> reader.run(query + " WHERE pause() = 0")));
+      reader.awaitBlocked();
+      addPartition(leader, 4);
+      leader.run("SELECT pg_advisory_unlock(1)");
+      overtaken.join();
+
+      CompletableFuture<Void> rolls =
+          inBackground(() -> IntStream.range(5, 30).forEach(n -> addPartition(leader, n)));
+      for (int i = 0; !rolls.isDone(); i++) {
+        try {
+          assertThat(reader.value(i % 2 == 0 ? query : "EXECUTE cached")).isEqualTo("0");
+        } catch (Client.Refusal e) {
+          assertThat(e.getMessage()).contains("since the query was planned");
+        }
+      }
+      rolls.join();
     }
   }
 

@@ -19,10 +19,10 @@ CREATE FUNCTION tidemark_data.require_vouched() RETURNS bool
 
 -- Every replicated table, partitioned ones too. A reader gets 40001 if its snapshot does not see the transaction
 -- "changed", or if there is a reason in "closed". With "asks", tidemark.admit() is called for each query; the row of
--- relation 0 can say that for all tables. "detached" is the transaction from which a partition is no longer its parent's.
+-- relation 0 can say that for all tables. "members" last attached or detached a table below this one.
 -- The library reads these columns by their numbers.
 CREATE TABLE tidemark_data.guarded_table (
-  relation regclass PRIMARY KEY, changed xid8, closed text, hint text, asks bool NOT NULL DEFAULT false, detached xid8)
+  relation regclass PRIMARY KEY, changed xid8, closed text, hint text, asks bool NOT NULL DEFAULT false, members xid8)
   USING heap WITH (vacuum_truncate = off);
 
 -- Sessions cache those rows. The trigger tells them not to while a transaction is changing any.
@@ -32,12 +32,12 @@ CREATE TRIGGER guards_change BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON ti
 ALTER TABLE tidemark_data.guarded_table ENABLE ALWAYS TRIGGER guards_change;
 
 -- For a change that an older snapshot would see wrongly, such as TRUNCATE or a rewrite. The table's ancestors show its
--- rows, so they change with it. "members" says whether its partitions and children do.
-CREATE FUNCTION tidemark_data.mark_changed(changed_table regclass, members bool DEFAULT true) RETURNS void
+-- rows, so they change with it. "with_members" says whether its partitions and children do.
+CREATE FUNCTION tidemark_data.mark_changed(changed_table regclass, with_members bool DEFAULT true) RETURNS void
   LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
   WITH RECURSIVE below (relation) AS (
     SELECT changed_table::oid
-    UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = relation WHERE members
+    UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = relation WHERE with_members
   ), affected (relation) AS (
     TABLE below
     UNION SELECT inhparent FROM pg_inherits JOIN affected ON inhrelid = relation
@@ -46,6 +46,15 @@ CREATE FUNCTION tidemark_data.mark_changed(changed_table regclass, members bool 
   ON CONFLICT (relation) DO UPDATE SET changed = excluded.changed
 $$;
 
+-- For each attachment to this parent, and each detachment. No plan from before it runs under a snapshot that sees it.
+CREATE FUNCTION tidemark_data.mark_members(parent regclass) RETURNS void
+  LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE above (relation) AS (
+    SELECT parent::oid UNION SELECT inhparent FROM pg_inherits JOIN above ON inhrelid = relation
+  )
+  UPDATE tidemark_data.guarded_table SET members = pg_current_xact_id() WHERE relation = ANY (ARRAY(TABLE above)::regclass[])
+$$;
+
 REVOKE ALL ON FUNCTION tidemark_data.write, tidemark_data.hire, tidemark_data.vouch, tidemark_data.unvouch,
-  tidemark_data.guards_change, tidemark_data.mark_changed FROM PUBLIC;
+  tidemark_data.guards_change, tidemark_data.mark_changed, tidemark_data.mark_members FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION tidemark_data.row_hash, tidemark_data.is_vouched, tidemark_data.require_vouched TO PUBLIC;

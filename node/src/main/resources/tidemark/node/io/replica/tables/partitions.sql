@@ -22,6 +22,7 @@ BEGIN
   ELSE
     EXECUTE statement;
   END IF;
+  PERFORM tidemark_data.mark_members(above);
   IF pg_relation_size(child) > 0 OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = child) THEN
     PERFORM tidemark_data.mark_changed(above, false);
   END IF;
@@ -38,14 +39,14 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_inherits WHERE (inhrelid, inhparent) = (child, above)) THEN
     RETURN;
   ELSIF NOT (SELECT relispartition FROM pg_class WHERE oid = child) THEN
-    PERFORM tidemark_data.mark_changed(above, false);
+    PERFORM tidemark_data.mark_changed(above, false), tidemark_data.mark_members(above);
     EXECUTE format('ALTER TABLE %s NO INHERIT %s', child, above);
     RETURN;
   END IF;
   PERFORM tidemark_data.finish_detaching(partition) FROM tidemark_data.detaching WHERE parent = above;
   UPDATE pg_inherits SET inhdetachpending = true WHERE inhrelid = child;
   UPDATE pg_class SET relname = relname WHERE oid IN (above, child); -- Makes every session read the partitions again.
-  UPDATE tidemark_data.guarded_table SET detached = pg_current_xact_id() WHERE relation = child;
+  PERFORM tidemark_data.mark_members(above);
   INSERT INTO tidemark_data.detaching VALUES (above, child, pg_current_xact_id());
   IF EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = child OR partrelid = above AND partdefid <> 0) THEN
     PERFORM tidemark_data.finish_detaching(child);
@@ -66,7 +67,6 @@ BEGIN
   END IF;
   UPDATE tidemark_data.guarded_table SET changed = marked.since
   WHERE relation IN (SELECT relid FROM pg_partition_ancestors(marked.parent)) AND (changed < marked.since) IS NOT FALSE;
-  UPDATE tidemark_data.guarded_table SET detached = NULL WHERE relation = child;
   SELECT partdefid INTO default_partition FROM pg_partitioned_table WHERE partrelid = marked.parent;
   UPDATE pg_partitioned_table SET partdefid = 0 WHERE partrelid = marked.parent AND partdefid = child;
   DELETE FROM pg_inherits WHERE inhrelid = ANY (parts);
