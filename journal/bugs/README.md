@@ -600,6 +600,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`resync --all` beside a stopped `run` copied a table that the file excludes](resync-of-all-copied-an-excluded-table.md) |
 | Security | [`sslmode=verify-full` accepted a revoked certificate](verify-full-accepted-a-revoked-certificate.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
+| Stop | [A restarted replica kept writers from the primary](a-restarted-replica-kept-writers-from-the-primary.md) |
 | Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [A `GRANT` on the replica failed while a definition was tried again](a-grant-on-the-replica-failed-beside-a-retry.md) |

@@ -11,6 +11,6 @@ Open. Stop.
 **What was tried.** Only the message was changed: it now gives the remedy. To record only the chosen servers was not built: a retired one may be all that a gate sees of a promotion.
 Nor was forgetting it once the chosen ones are empty. If the chosen copy is lost, `promote` makes a retired one the primary (`LostChoice`). To a gate that is cut off from it, that looks the same as this case, and a head would open beside the primary.
 
-**How to avoid it.** Bring that server back empty, or take it out of the configuration and restart the nodes.
+**How to avoid it.** Bring that server back empty, or take it out of the configuration and run `tidemark reload`.
 
 **Test.** `emptied_site_with_a_retired_copy_down` in [it/known-issues](../../it/known-issues), expected to fail.

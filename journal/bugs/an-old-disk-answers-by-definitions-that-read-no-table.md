@@ -16,7 +16,9 @@ From PostgreSQL 17 on, a single server that carries a routine refuses readers' l
 Members of `pg_monitor` are let in, for the status. The cost is that readers cannot reach their own tables meanwhile either, and that libpq gives no SQLSTATE for a failed login.
 A head has no such trigger: libpq does not go on to its next host after that error, and a head that is cut off keeps its sessions.
 
-**What is left.** On PostgreSQL 15 and 16, on a head, and for superusers and members of `pg_monitor`: a function that is called by itself. A view that names a table which its plan does not read. A view that was taken over from a user, or at a switchover, until the source changes it.
+For the same reason [a site that has been through a switchover](a-restarted-replica-kept-writers-from-the-primary.md) refuses no one.
+
+**What is left.** On PostgreSQL 15 and 16, on a head, after a switchover, and for superusers and members of `pg_monitor`: a function that is called by itself. A view that names a table which its plan does not read. A view that was taken over from a user, or at a switchover, until the source changes it.
 
 **What was tried.** Every routine got an `IMMUTABLE` guard in its text, which the planner folds away, and which lets a restore and Tidemark's own sessions pass. A function of one expression got it in a `CASE`, to stay inlined.
 Of the eight test classes that were run to their end on it, three failed:

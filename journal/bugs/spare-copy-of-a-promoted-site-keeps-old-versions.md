@@ -13,6 +13,6 @@ which only an active head reports. A new gate knows none, and may not take that 
 And the versions are of use: if a chosen copy is lost before the promotion ends, its peer has to go back to the final LSN (`LostChoice`).
 To stop feeding the copy instead would turn every drill on a spare copy into a rebuild of the site.
 
-**How to avoid it.** Take the site out of the configuration, or empty its promoted servers.
+**How to avoid it.** Take the site out with `tidemark retire`, or empty its promoted servers.
 
 **Test.** `spare_copy_of_a_promoted_site_keeps_old_versions` in [it/known-issues](../../it/known-issues), expected to fail.

@@ -277,6 +277,10 @@ class RealTablesTest {
       outcome(reader, "SET tidemark.as_of = 'yesterday'");
       assertThat(outcome(reader, "TABLE by_mood")).isEqualTo("0A000");
     }
+    assertThat(
+            replica.rows("SELECT proname FROM pg_proc WHERE oid < 16384 AND prosrc ~ 'tidemark'"))
+        .as("built-in functions that were altered for cut-offs")
+        .isEmpty();
   }
 
   @Test

@@ -100,6 +100,33 @@ class OrdinaryOwnerTest {
     finish(drill.beginSwitchover("--dry-run"), 0);
   }
 
+  /** libpq tries no further host after a refused login, and the old source is its first. */
+  @SideBySide
+  @Test
+  void writersFindThePrimaryPastAReplicaThatHasRestarted() {
+    Postgres.Version withLoginTriggers = Postgres.Version.V18;
+    try (Scratch scratch = Scratch.create("writer");
+        Drill drill = new Drill(withLoginTriggers, withLoginTriggers)) {
+      Database first = drill.first();
+      Database second = drill.second();
+      drill.follow(BOOKS);
+      drill.switchOver();
+      drill.cluster().node("run").kill();
+      drill.serverOf(first).stop();
+      drill.serverOf(first).restart();
+
+      String hosts =
+          "postgresql://keeper@%s:%d,%s:%d/bank?target_session_attrs=read-write"
+              .formatted(first.host(), first.port(), second.host(), second.port());
+      List<String> writer =
+          List.of(Tools.require("psql").toString(), "-Xc", "INSERT INTO days VALUES (2)", hosts);
+      finish(ChildProcess.start(scratch, "writer", writer), 0);
+
+      assertThat(answer(second, "analyst", "TABLE total")).isEqualTo("2");
+      assertThat(answer(first, "analyst", "TABLE total")).isEqualTo("40001");
+    }
+  }
+
   /** The tables' owner does not own the database, which is read-only but for those who ask. */
   @SideBySide
   @ParameterizedTest

@@ -23,6 +23,10 @@ import tidemark.node.io.source.objects.SourceObjects;
 record SurvivingCopies(Config config, Source source) {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** No node is running yet, so the commands for a running cluster do not apply. */
+  private static final String TAKE_IT_OUT =
+      "take it out of the configuration and start again. A cluster that has had a reload needs \"tidemark reload --stopped\" in between.";
+
   /**
    * @param replicator its id, if that is known. Otherwise a copy counts only if the source has its
    *     slot, made for our first copy: any other may be another Tidemark's. If such a slot is idle,
@@ -80,7 +84,8 @@ record SurvivingCopies(Config config, Source source) {
               "another copy belongs to replication slot %s, which was not made for %s"
                   .formatted(slot.name(), config.replica()),
               "A start without that slot's data directory would leave the copy behind for good.",
-              "If the first copy was replaced, start once with a new data directory and a fully synced copy as the first of each shard, such as with only the surviving site. Otherwise take the other copy out of the configuration, or empty it.");
+              "If the first copy was replaced, start once with a new data directory and a fully synced copy as the first of each shard, such as with only the surviving site. Otherwise empty the other copy, or "
+                  + TAKE_IT_OUT);
         } else if (slot.inUse() && latest.map(Setup::id).equals(Optional.of(slot.replicator()))) {
           throw new ProblemException(
               "another copy belongs to replication slot %s, which is in use".formatted(slot.name()),
@@ -91,7 +96,7 @@ record SurvivingCopies(Config config, Source source) {
               "copy %s does not answer, and may belong to replication slot %s"
                   .formatted(silent.get(0), slot.name()),
               "A start with another slot would leave that copy behind for good.",
-              "Bring the copy back, or take it out of the configuration.");
+              "Bring the copy back, or " + TAKE_IT_OUT);
         }
       }
       return latest;

@@ -73,6 +73,7 @@ public record HeadLayout(
     script.add(ReaderSchema.waiting());
     script.add(ReaderSchema.refusingGrants());
     script.add(ReaderSchema.pinSearchPath());
+    script.add(ReaderSchema.guardingEnumFunctions());
     script.add(Sql.load(HeadLayout.class, "unsent-coercions.sql"));
     return String.join(";\n", script);
   }

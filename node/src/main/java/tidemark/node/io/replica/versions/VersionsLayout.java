@@ -17,6 +17,7 @@ import tidemark.node.io.replica.site.Operation;
 import tidemark.node.io.replica.site.SiteLayout;
 import tidemark.node.io.replica.site.StorageScripts;
 import tidemark.node.io.replica.site.TableStorage;
+import tidemark.node.io.replica.view.ReaderSchema;
 
 /** Views over row versions, on a single server or a shard. They need nothing of the server. */
 public record VersionsLayout(boolean behindHead) implements SiteLayout {
@@ -78,7 +79,7 @@ public record VersionsLayout(boolean behindHead) implements SiteLayout {
 
   @Override
   public String installScript() {
-    return "";
+    return ReaderSchema.guardingEnumFunctions();
   }
 
   @Override

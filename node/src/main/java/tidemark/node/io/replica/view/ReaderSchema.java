@@ -81,6 +81,13 @@ public final class ReaderSchema {
         + CutoffTable.installScript(onHead);
   }
 
+  /**
+   * For a server that keeps cut-offs, once all else is installed; see {@code enum-functions.sql}.
+   */
+  public static String guardingEnumFunctions() {
+    return "SELECT tidemark_data.guard_enum_functions();\n";
+  }
+
   /** Takes back what default privileges have granted, and grants what copies and heads share. */
   public static String privileges() {
     return Sql.load(ReaderSchema.class, "make-private.sql");

@@ -34,9 +34,8 @@ BEGIN
       format('SELECT pg_catalog.%s(tidemark.with_same_labels($1)%s)', proname, CASE pronargs WHEN 2 THEN ', $2' END))
     FROM pg_proc
     WHERE proname IN ('enum_first', 'enum_last', 'enum_range') AND oid < 16384 AND prosrc ^@ 'enum_'
-      AND current_setting('is_superuser')::bool
+      AND current_setting('is_superuser')::bool AND to_regclass('tidemark.real_tables') IS NULL -- Those have no cut-offs.
   LOOP
     EXECUTE statement;
   END LOOP;
 END $$;
-SELECT tidemark_data.guard_enum_functions();

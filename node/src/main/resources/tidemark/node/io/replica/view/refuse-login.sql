@@ -1,11 +1,14 @@
 -- A server that has restarted may have an old disk, and so old functions. A query that only calls one passes no guard. So
 -- until the server has proved itself, it lets no reader log in, as a standby does that is not consistent yet. It lets in
--- those who may see its status. Not on a head: a client with several hosts would not go on to the next.
+-- those who may see its status.
+-- libpq tries no further host after a refused login. So a head has no such trigger. A site that has been through a switchover
+-- refuses no one, since it stands before the primary in the writers' list of hosts. Nor does a retired one, which never opens.
 CREATE FUNCTION tidemark_data.refuse_login() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF pg_has_role(session_user, 'pg_monitor', 'USAGE') OR pg_has_role(session_user, current_user, 'MEMBER') OR pg_is_in_recovery()
-    OR to_regclass('tidemark.promotion') IS NOT NULL THEN
+    OR coalesce(to_regclass('tidemark.promotion'), to_regclass('tidemark.switchover'), to_regclass('tidemark_data.retired_site'))
+      IS NOT NULL THEN
     RETURN;
   END IF;
   IF NOT EXISTS (SELECT FROM tidemark.serving WHERE tidemark.holds_here(since, made_in)) AND EXISTS (SELECT FROM tidemark.consistent)
