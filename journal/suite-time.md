@@ -120,3 +120,5 @@ No assertion was changed or removed.
 | Those with two heads and no proxies | The gate waits a minute for a head, and not 1.5 s |
 | `OneMachineTest.aHeadThatFreezes…`, `LostCopyOrHeadTest.aHeadAnswersWhile…` and `.aLostHeadLeaves…`, `KnownTablesTest`, `ReadersWithoutAGateTest` with two heads | They ask for the 1.5 s, as before |
 | `FreedColumnsTest`, `PartialDumpTest`, `DdlBacklogTest` | They lock the gate's row under `READ COMMITTED`, as `KnownTablesTest` has since it lost that race |
+| `DefaultPrivilegesTest.onOneServer` and `.onShardsAndTheirHead` | Before the promotion, the roles lose one table. A promotion now shows its records to whoever can dump all else, which the default privileges had made of them. The check is the same |
+| `SimulationTest` | Its methods run side by side. One of them had kept a single core busy for 52 s |

@@ -200,6 +200,8 @@ class DefaultPrivilegesTest {
         .as("they do apply to the readers' views")
         .isEmpty();
 
+    // A role that can read every table gets the promotion's tables too, so that it can dump.
+    replication.replica().execute("REVOKE ALL ON mine FROM pg_checkpoint, PUBLIC");
     finish(replication.cluster().command("promote", "--yes"), 0);
     databases.forEach(DefaultPrivilegesTest::assertOnlyIntendedGrants);
   }
