@@ -22,6 +22,7 @@ public final class BatchBounds {
 
   private final long channelBytes;
   private int halvings;
+  private int barriers = BARRIERS;
 
   /** Some batch has to end at each of these. */
   private final NavigableSet<Lsn> stops = new TreeSet<>();
@@ -47,16 +48,26 @@ public final class BatchBounds {
 
   /** A batch ends with the commit that brings it to so many barriers, to bound its locks. */
   int barriers() {
-    return BARRIERS >> halvings;
+    return barriers;
+  }
+
+  /**
+   * A batch has lost a lock wait. With the locks of several schema changes it can be in a deadlock
+   * with some reader at every try, so the next ends with its first.
+   */
+  public void lockedOut() {
+    barriers = 1;
   }
 
   /** The server has refused a batch for no table's fault, perhaps for the number of its locks. */
   public void failed() {
     halvings = Math.min(MAX_HALVINGS, halvings + 2);
+    barriers = 1;
   }
 
-  /** A batch has committed up to here. */
-  void reached(Lsn consistent) {
+  /** A batch ends here. */
+  void reached(Lsn consistent, boolean hasBarriers) {
+    barriers = hasBarriers ? Math.min(BARRIERS, barriers + 1) : barriers;
     halvings = Math.max(0, halvings - 1);
     stops.headSet(consistent, true).clear();
     waitedNanos = 0;

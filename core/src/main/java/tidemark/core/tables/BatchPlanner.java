@@ -323,8 +323,8 @@ public final class BatchPlanner {
     Job.End end =
         new Job.End(consistent, reached, moved, rules.waitsForClosedTables() && !isHeld());
     consistent = reached;
+    bounds.reached(consistent.lsn(), barriersInBatch > 0);
     barriersInBatch = 0;
-    bounds.reached(consistent.lsn());
     return Optional.of(end);
   }
 

@@ -92,6 +92,16 @@ class BatchPlannerTest {
   }
 
   @Test
+  void afterALostLockWaitABatchEndsWithItsFirstSchemaChange() {
+    receive(0, 25, part(10, barrier(10, "ddl")), part(15, barrier(15, "ddl")), part(20, barrier(20, "ddl")));
+    receive(1, 25, part(10, barrier(10)), part(15, barrier(15)), part(20, barrier(20)));
+
+    bounds.lockedOut();
+
+    assertThat(ends(jobsUpTo(25))).containsExactly(10L, 20L, 25L);
+  }
+
+  @Test
   void aBacklogIsCutIntoBatchesOfBoundedSizeAndSmallerOnesAfterAFailure() {
     for (int commit = 10; commit <= 400; commit += 10) {
       receive(

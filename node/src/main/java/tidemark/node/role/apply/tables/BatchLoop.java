@@ -210,6 +210,7 @@ public final class BatchLoop {
         quarantine(rejected.getAsInt(), Database.firstLine((SQLException) failure));
       }
     } else if (failure instanceof SQLException sql && Database.isLockWait(sql)) {
+      bounds.lockedOut();
       LOG.debug("a batch has given up waiting for a lock", sql);
     } else {
       bounds.failed();
