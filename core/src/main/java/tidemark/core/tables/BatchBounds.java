@@ -37,7 +37,7 @@ public final class BatchBounds {
   private long restNanos;
   private long restUntilNanos;
 
-  /** {@code channelBytes} is about the most that a batch takes from one channel's queue. */
+  /** {@code channelBytes} is about the most that a batch takes from the average channel. */
   public BatchBounds(long channelBytes) {
     this.channelBytes = channelBytes;
   }

@@ -121,16 +121,36 @@ public final class BatchPlanner {
   public List<Integer> channelsToRead(AssignmentLimit limit) {
     List<Integer> channels = new ArrayList<>();
     boolean readsLargeRow = false;
+    divideBytes(limit);
     for (ChannelFeed feed : feeds) {
       long held = feed.worker.heldBytes();
+      boolean isLarge = held > Math.max(LARGE_BODY_BYTES, feed.bytes);
       if (feed.lacksFrames(tail(limit, feed))
-          && (held < bounds.channelBytes() || feed.worker.needsFrames())
-          && !(readsLargeRow && held > LARGE_BODY_BYTES)) {
-        readsLargeRow |= held > LARGE_BODY_BYTES;
+          && (held < feed.bytes || feed.worker.needsFrames())
+          && !(readsLargeRow && isLarge)) {
+        readsLargeRow |= isLarge;
         channels.add(feed.channel);
       }
     }
     return channels;
+  }
+
+  /** About how much to read for the channel at once. */
+  public long bytesToRead(int channel) {
+    return Math.min(Frame.MAX_BODY_BYTES, feeds.get(channel).bytes);
+  }
+
+  /**
+   * Divides a batch's bytes among the channels, by what each has waiting. With equal parts, a large
+   * transaction or a busy table on a few channels would make every batch tiny.
+   */
+  private void divideBytes(AssignmentLimit limit) {
+    long usual = bounds.channelBytes();
+    double perWaitingByte = (double) usual * feeds.size() / Math.max(1, waitingBytes(limit));
+    for (ChannelFeed feed : feeds) {
+      long part = (long) (perWaitingByte * feed.waitingBytes(tail(limit, feed)));
+      feed.bytes = Math.max((usual + 1) / 2, part);
+    }
   }
 
   /** The size of the frames in memory. */
@@ -144,9 +164,9 @@ public final class BatchPlanner {
 
   /** The size of the frames that no job has finished, in memory or in the queues. */
   public long waitingBytes(AssignmentLimit limit) {
-    long bytes = heldBytes();
+    long bytes = 0;
     for (ChannelFeed feed : feeds) {
-      bytes += tail(limit, feed).bytes() - feed.worker.received().bytes();
+      bytes += feed.waitingBytes(tail(limit, feed));
     }
     return bytes;
   }
@@ -183,6 +203,7 @@ public final class BatchPlanner {
    */
   public Optional<Job> next(AssignmentLimit limit, Stage stage, Spread spread, long nowNanos) {
     Invariant.check(pending.isEmpty(), "a job was planned past a schema change");
+    divideBytes(limit);
     if (target.isEmpty()) {
       if (!limit.passesClosedTables() && bounds.isResting(consistent.lsn(), nowNanos)) {
         return Optional.empty();
@@ -215,17 +236,16 @@ public final class BatchPlanner {
   private TimedLsn chooseTarget(AssignmentLimit limit) {
     TimedLsn end = limit.gate();
     for (ChannelFeed feed : feeds) {
-      end = end.min(feed.bound(reached, bounds.channelBytes(), tail(limit, feed)));
+      end = end.min(feed.bound(reached, tail(limit, feed)));
     }
     return bounds.cap(reached, end);
   }
 
   private List<Job.Share> foldAll(AssignmentLimit limit, StagedChanges staged, Spread spread) {
     List<Runnable> tasks = new ArrayList<>();
-    long maxBytes = OVERSIZE * bounds.channelBytes();
     for (ChannelFeed feed : feeds) {
       if (feed.aimAt(target.orElseThrow(), tail(limit, feed))) {
-        tasks.add(() -> feed.fold(schema.newBatch(), staged, maxBytes));
+        tasks.add(() -> feed.fold(schema.newBatch(), staged, OVERSIZE * feed.bytes));
       }
     }
     spread.runAll(tasks);

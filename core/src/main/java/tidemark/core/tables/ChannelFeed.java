@@ -21,6 +21,9 @@ final class ChannelFeed {
   final int channel;
   final Worker worker;
 
+  /** About the most that a batch is to take from this channel. */
+  long bytes;
+
   /** Where each frame ends that the worker has not finished. */
   private final Deque<QueueOffset> frameEnds = new ArrayDeque<>();
 
@@ -48,15 +51,20 @@ final class ChannelFeed {
     frameEnds.add(frame.end());
   }
 
+  /** The size of the frames that no job has finished, in memory or in the queue. */
+  long waitingBytes(DurableWatermark tail) {
+    return worker.heldBytes() + Math.max(0, tail.bytes() - worker.received().bytes());
+  }
+
   boolean lacksFrames(DurableWatermark tail) {
     return worker.received().frames() < tail.frames();
   }
 
   /**
    * How far a batch may reach for this channel's sake: no further than its frames in memory, or
-   * than about {@code bytes} of them. The size never holds a batch at {@code from}.
+   * than about {@link #bytes} of them. The size never holds a batch at {@code from}.
    */
-  TimedLsn bound(TimedLsn from, long bytes, DurableWatermark tail) {
+  TimedLsn bound(TimedLsn from, DurableWatermark tail) {
     long start = latest.cursor().frame().bytes();
     for (QueueOffset end : frameEnds) {
       if (end.bytes() - start >= bytes && !from.covers(end.watermark())) {

@@ -204,7 +204,11 @@ final class BatchAssignment extends Node implements ApplyNode.Running {
         Optional<Job> job =
             planner.orElseThrow().next(limit, stage::nextChunk, this::inAnyOrder, nanos());
         if (job.isPresent()) {
-          job.get().shares().forEach(share -> Throttles.checkBatch(cluster, share.changes(), 2));
+          job.get()
+              .shares()
+              .forEach(
+                  share ->
+                      Throttles.checkBatch(cluster, share.changes(), 2 * copy.channels.size()));
           return job;
         }
       }

@@ -34,7 +34,7 @@ class BatchPlannerTest {
   private static final SiteSchema SCHEMA =
       new SiteSchema(Catalog.of(List.of(Fixtures.table(1))), List.of());
 
-  private final BatchBounds bounds = new BatchBounds(1000);
+  private final BatchBounds bounds = new BatchBounds(500);
   private final BatchPlanner planner =
       new BatchPlanner(
           new BatchPlanner.Start(
@@ -93,7 +93,12 @@ class BatchPlannerTest {
 
   @Test
   void afterALostLockWaitABatchEndsWithItsFirstSchemaChange() {
-    receive(0, 25, part(10, barrier(10, "ddl")), part(15, barrier(15, "ddl")), part(20, barrier(20, "ddl")));
+    receive(
+        0,
+        25,
+        part(10, barrier(10, "ddl")),
+        part(15, barrier(15, "ddl")),
+        part(20, barrier(20, "ddl")));
     receive(1, 25, part(10, barrier(10)), part(15, barrier(15)), part(20, barrier(20)));
 
     bounds.lockedOut();
@@ -101,6 +106,7 @@ class BatchPlannerTest {
     assertThat(ends(jobsUpTo(25))).containsExactly(10L, 20L, 25L);
   }
 
+  /** The busy channel gets the idle one's bytes too. */
   @Test
   void aBacklogIsCutIntoBatchesOfBoundedSizeAndSmallerOnesAfterAFailure() {
     for (int commit = 10; commit <= 400; commit += 10) {

@@ -29,10 +29,10 @@ final class EarlyLeaders {
   /** A smaller transaction is written at its commit within some 50 ms. */
   private static final long LEAST_BYTES = 2 << 20;
 
-  private static final int MOST_WORKERS = 4;
+  private static final int MOST_WORKERS = 8;
 
-  /** A job takes one chunk of each channel, since a batch may have to wait for its end. */
-  private static final long CHANNEL_BYTES = 1;
+  /** A job takes few chunks of each channel, since a batch may have to wait for its end. */
+  private static final long CHANNEL_BYTES = 128 << 10;
 
   /**
    * No lock can be in its way unless the stream's changes have been rolled back, or are waiting.
@@ -113,7 +113,9 @@ final class EarlyLeaders {
       Leader leader = run.leader.orElseThrow();
       Optional<Job> job = decisions.nextJob(stream, leader::nextChunk, CHANNEL_BYTES);
       if (job.isPresent()) {
-        leader.write(EncodedJob.of(job.get(), targets, BatchPlanner.Spread.IN_TURN), MOST_WORKERS);
+        leader.write(
+            EncodedJob.of(job.get(), targets, BatchPlanner.Spread.IN_TURN),
+            Math.min(MOST_WORKERS, destination.assignment().connections()));
         leader.flush();
       }
       return job.isPresent();

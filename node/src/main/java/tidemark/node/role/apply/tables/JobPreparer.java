@@ -39,7 +39,6 @@ final class JobPreparer {
   private static final int MOST_THREADS = 8;
 
   private final List<FrameSource> sources;
-  private final BatchBounds bounds;
   private final IntFunction<TargetTable> targets;
   private final Runnable arrived;
   private final ExecutorService pool;
@@ -48,13 +47,9 @@ final class JobPreparer {
 
   /** {@code arrived} is called, on any thread, when a read of a queue has ended. */
   JobPreparer(
-      Scope scope,
-      List<FrameSource> sources,
-      BatchBounds bounds,
-      IntFunction<TargetTable> targets,
-      Runnable arrived) {
+      Scope scope, List<FrameSource> sources, IntFunction<TargetTable> targets, Runnable arrived) {
+
     this.sources = sources;
-    this.bounds = bounds;
     this.targets = targets;
     this.arrived = arrived;
     pool =
@@ -155,7 +150,7 @@ final class JobPreparer {
                 .take(
                     planner.received(channel),
                     limit.ends().get(channel),
-                    bounds.channelBytes(),
+                    planner.bytesToRead(channel),
                     arrived);
         frames.forEach(frame -> planner.receive(channel, frame));
         any |= !frames.isEmpty();
