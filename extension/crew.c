@@ -42,6 +42,7 @@
 #include "storage/ipc.h"
 #include "storage/latch.h"
 #include "storage/proc.h"
+#include "storage/sinval.h"
 #include "tcop/tcopprot.h"
 #include "utils/combocid.h"
 #include "utils/guc.h"
@@ -52,7 +53,10 @@
 #include "tidemark.h"
 #include "values.h"
 
-#define IDLE_LIMIT_MS 10000
+/* A new worker's first jobs are slow, so an idle one stays, unless another crew may need its place.
+ */
+#define IDLE_LIMIT_MS 300000
+#define IDLE_LIMIT_WHEN_FULL_MS 10000
 #define IDLE_WAKEUP_MS 1000
 #define HIRING_INTERVAL_MS 100
 
@@ -246,6 +250,14 @@ work(Worker *me)
 	pgstat_report_activity(STATE_IDLE, NULL);
 }
 
+static int
+idle_limit(void)
+{
+	bool is_full = pg_atomic_read_u32(&server_state->workers) >= (uint32) worker_limit();
+
+	return is_full ? IDLE_LIMIT_WHEN_FULL_MS : IDLE_LIMIT_MS;
+}
+
 static void
 serve(Worker *me)
 {
@@ -264,9 +276,12 @@ serve(Worker *me)
 			last_work = GetCurrentTimestamp();
 			continue;
 		}
-		if (TimestampDifferenceExceeds(last_work, GetCurrentTimestamp(), IDLE_LIMIT_MS) &&
+		if (TimestampDifferenceExceeds(last_work, GetCurrentTimestamp(), idle_limit()) &&
 			change_state(me, WORKER_IDLE, WORKER_GONE))
 			return;
+		/* A process that falls far behind the invalidations loses all its caches. */
+		if (catchupInterruptPending)
+			ProcessCatchupInterrupt();
 		pgstat_report_stat(false);
 		sleep_on_latch(IDLE_WAKEUP_MS);
 	}
