@@ -109,7 +109,9 @@ class RestartTest {
           replicaInSameServer ? server.createDatabase("replica") : Servers.newDatabase();
       source.execute(Transfers.SCHEMA);
       // Other tests' nodes see two processors, and so have only one thread for the queues.
-      try (Replication replication = Replication.between(source, replica, cluster -> cluster.jvmOption("-XX:ActiveProcessorCount=16"))) {
+      try (Replication replication =
+          Replication.between(
+              source, replica, cluster -> cluster.jvmOption("-XX:ActiveProcessorCount=16"))) {
         try (Transfers load = new Transfers(replication)) {
           load.awaitProgress();
           server.stop();
