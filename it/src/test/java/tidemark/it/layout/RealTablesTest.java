@@ -8,7 +8,9 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -227,6 +229,63 @@ class RealTablesTest {
         outcome(older, "ROLLBACK TO s");
       }
       assertThat(outcome(older, "SELECT count(*) FROM small")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void anOlderSnapshotIsRefusedAParentWhoseRowsItWouldNotFind() throws SQLException {
+    replication.assertSameAfter(
+        """
+        CREATE TABLE split (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE split_rest PARTITION OF split DEFAULT;
+        CREATE TABLE deep (k int PRIMARY KEY, v int) PARTITION BY LIST (k);
+        CREATE TABLE deep_1 PARTITION OF deep FOR VALUES IN (1) PARTITION BY LIST (k);
+        CREATE TABLE deep_1a PARTITION OF deep_1 FOR VALUES IN (1);
+        INSERT INTO split VALUES (1); INSERT INTO deep VALUES (1)
+        """);
+    try (Connection older = replica.connect()) {
+      assertThat(outcome(older, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")).isEqualTo("1");
+      replication.assertSameAfter(
+          "DELETE FROM split; CREATE TABLE split_1 PARTITION OF split FOR VALUES IN (1); INSERT INTO split VALUES (1)",
+          "ALTER TABLE deep_1 DETACH PARTITION deep_1a",
+          "ALTER TABLE deep ADD w int");
+      for (String query : List.of("SELECT count(*) FROM split WHERE k = 1", "TABLE deep")) {
+        assertThat(outcome(older, "SAVEPOINT s; " + query)).as(query).isEqualTo("40001");
+        outcome(older, "ROLLBACK TO s");
+      }
+    }
+  }
+
+  @Test
+  void readersThatKeepDeadlockingWithAChangeAreEndedToo() throws Exception {
+    replication.assertSameAfter("CREATE TABLE lock_a (k int); CREATE TABLE lock_b (k int)");
+    AtomicBoolean isDone = new AtomicBoolean();
+    List<Thread> readers = new ArrayList<>();
+    for (String order : List.of("ab", "ba", "ab", "ba")) {
+      String reading =
+          "BEGIN; LOCK lock_%s IN ACCESS SHARE MODE; SELECT pg_sleep(0.1); LOCK lock_%s IN ACCESS SHARE MODE; COMMIT"
+              .formatted(order.charAt(0), order.charAt(1));
+      readers.add(new Thread(() -> repeat(reading, isDone)));
+    }
+    readers.forEach(Thread::start);
+    try {
+      replication.assertSameAfter("ALTER TABLE lock_a ADD v int; ALTER TABLE lock_b ADD v int");
+    } finally {
+      isDone.set(true);
+      for (Thread reader : readers) {
+        reader.join();
+      }
+    }
+  }
+
+  private static void repeat(String sql, AtomicBoolean isDone) {
+    while (!isDone.get()) {
+      try (Connection connection = replica.connect()) {
+        while (!isDone.get() && outcome(connection, sql).isEmpty()) {
+          Thread.yield();
+        }
+      } catch (SQLException e) {
+        throw new AssertionError(e);
+      }
     }
   }
 

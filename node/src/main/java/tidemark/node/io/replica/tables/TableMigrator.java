@@ -33,7 +33,7 @@ import tidemark.node.io.replica.view.FreedNames;
  * it must not be used after a rollback.
  */
 public final class TableMigrator {
-  private static final String CHANGE = "SELECT * FROM tidemark_data.change_tables(?, ?)";
+  private static final String CHANGE = "SELECT * FROM tidemark_data.change_tables(?, ?, ?)";
 
   /** A schema change, and the commit that it belongs to. */
   public record Change(SchemaChange change, Lsn commit) {}
@@ -52,6 +52,7 @@ public final class TableMigrator {
   private List<QuarantinedRelation> quarantined;
   private int touchedRelations;
   private boolean hasNewLabels;
+  private boolean evictsReaders;
 
   public TableMigrator(Session session) throws SQLException {
     this.session = session;
@@ -111,8 +112,13 @@ public final class TableMigrator {
     quarantined = quarantine.inForce();
   }
 
-  /** {@code records} is a script to run with the changes. */
-  public void make(List<Change> changes, String records) throws SQLException {
+  /**
+   * {@code records} is a script to run with the changes. If the caller {@code evictsReaders}
+   * meanwhile, it is given the time to end a deadlock that way.
+   */
+  public void make(List<Change> changes, String records, boolean evictsReaders)
+      throws SQLException {
+    this.evictsReaders = evictsReaders;
     if (!quarantined.isEmpty()
         || !source().equals(latest.catalog())
         || !tryTogether(changes, records)) {
@@ -268,13 +274,14 @@ public final class TableMigrator {
     note(touched, query(session, "", script, touched));
   }
 
-  private static List<Map.Entry<Integer, Integer>> query(
+  private List<Map.Entry<Integer, Integer>> query(
       Session session, String afterwards, String script, Set<Integer> touched) throws SQLException {
     return session.list(
         CHANGE + afterwards,
         row -> Map.entry(row.getInt(1), row.getInt(2)),
         script,
-        touched.stream().mapToInt(Integer::intValue).toArray());
+        touched.stream().mapToInt(Integer::intValue).toArray(),
+        evictsReaders);
   }
 
   private void note(Set<Integer> touched, List<Map.Entry<Integer, Integer>> found) {

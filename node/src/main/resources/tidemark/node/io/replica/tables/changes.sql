@@ -12,9 +12,15 @@ END $$;
 
 -- Runs a script, and returns the OIDs that the given relations have afterwards. Autovacuum gives way to a session that has
 -- waited for deadlock_timeout. Our own index builds never do, so they are cancelled, and begin again later.
-CREATE FUNCTION tidemark_data.change_tables(script text, touched int4[]) RETURNS TABLE (source_oid int4, replica_oid int4)
+-- The short timeout also makes this the victim of any deadlock with a reader, until ReaderEviction "evicts".
+CREATE FUNCTION tidemark_data.change_tables(script text, touched int4[], evicts bool)
+  RETURNS TABLE (source_oid int4, replica_oid int4)
   LANGUAGE plpgsql SET lock_timeout = '400ms' SET deadlock_timeout = '10ms' AS $$
 BEGIN
+  IF evicts THEN
+    SET LOCAL deadlock_timeout = '700ms';
+    SET LOCAL lock_timeout = '900ms';
+  END IF;
   PERFORM FROM tidemark_data.setup FOR NO KEY UPDATE;
   IF cardinality(touched) > 0 THEN
     PERFORM pg_stat_clear_snapshot();
@@ -69,7 +75,8 @@ CREATE FUNCTION tidemark_data.alter_table(source_oid int4, action text) RETURNS 
 DECLARE
   altered regclass := tidemark_data.real_relation(source_oid);
 BEGIN
-  PERFORM tidemark_data.finish_detaching(partition) FROM tidemark_data.detaching WHERE altered IN (parent, partition);
+  PERFORM tidemark_data.finish_detaching(partition) FROM tidemark_data.detaching
+  WHERE altered = partition OR altered IN (SELECT relid FROM pg_partition_ancestors(parent));
   EXECUTE format('ALTER TABLE %s %s', altered, action);
   PERFORM tidemark_data.mark_changed(altered);
 END $$;

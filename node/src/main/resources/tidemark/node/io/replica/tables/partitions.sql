@@ -1,7 +1,8 @@
 -- How a table joins and leaves a parent. See journal/real-partitions.md.
 
 -- "bound" is empty for plain inheritance. Older snapshots must not find rows in the parent that it did not have then. They
--- cannot see any in a table that has no pages yet, which is why a new day's partition refuses no reader.
+-- cannot see any in a table that has no pages yet, which is why a new day's partition refuses no reader. Nor may
+-- they miss rows that a default partition had then, and that a query would now look for in the new one.
 CREATE FUNCTION tidemark_data.attach(child_oid int4, parent_oid int4, bound text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   child regclass := tidemark_data.real_relation(child_oid);
@@ -23,7 +24,10 @@ BEGIN
     EXECUTE statement;
   END IF;
   PERFORM tidemark_data.mark_members(above);
-  IF pg_relation_size(child) > 0 OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = child) THEN
+  IF EXISTS (
+    SELECT FROM (SELECT child::oid UNION ALL SELECT partdefid FROM pg_partitioned_table WHERE partrelid = above) holder (relation)
+    WHERE pg_relation_size(relation) > 0 OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = relation))
+  THEN
     PERFORM tidemark_data.mark_changed(above, false);
   END IF;
 END $$;

@@ -84,7 +84,7 @@ final class LeaderSchemaChanges implements LeaderSchema {
         }
       }
     }
-    pastReaders(() -> migrator.make(changes, reports.toString()));
+    pastReaders(() -> migrator.make(changes, reports.toString(), eviction.isDue()));
     List<QuarantinedRelation> quarantined = quarantined();
     // A site that waits commits this only with the table's resync. But no resync is requested
     // before the gate sees a quarantine, so the caller has to commit one first.
