@@ -19,6 +19,13 @@ There are no lanes in Java. The extension deals a job's rows to its workers by k
 A batch takes the gate, or the lowest LSN up to which all channels have frames in memory, or about 10 MB of frames. A part that is larger is written in several jobs
 of the same transaction, so memory is bounded. A barrier ends a job and not the batch, which takes up to 256 of them. A cut-off ends the batch.
 
+Two first choices were wrong:
+
+- **Equal bytes for every channel.** A large transaction lies on a few channels, so each batch passed 256 kB of it, and every later commit waited behind that. Beside a batch of two million rows
+  the lag grew by half a second each second while the leader was mostly idle. The bytes are now divided by what each channel has waiting.
+- **Always 256 barriers.** An independent test under load found the replica standing for three minutes: a batch with the locks of several schema changes lost a deadlock with some reader at every try,
+  and each try was larger. After a lost lock wait a batch now ends with its first schema change, and each that commits allows one more.
+
 While the replica keeps up, the next job is **not** prepared during the last. That job would be cut a whole cycle earlier, and what arrived meanwhile would wait for the one after it.
 With more than 192 kB waiting, it is prepared on other threads. After a barrier the planner waits for the new catalog from the replica. It could compute that itself, but the replica may close a table there.
 

@@ -137,20 +137,18 @@ class BatchPlannerTest {
         new AssignmentLimit(
             new Assignment("", 1, List.of(0, 1), 1), at(gate), TimedLsn.MAX, Lsn.MAX, ends);
     List<Job> jobs = new ArrayList<>();
-    for (Optional<Job> job;
-        (job =
-                planner.next(
-                    limit,
-                    (channel, stream, after) -> Optional.empty(),
-                    BatchPlanner.Spread.IN_TURN,
-                    0))
-            .isPresent(); ) {
+    while (true) {
+      Optional<Job> job =
+          planner.next(
+              limit, (channel, stream, after) -> Optional.empty(), BatchPlanner.Spread.IN_TURN, 0);
+      if (job.isEmpty()) {
+        return jobs;
+      }
       jobs.add(job.get());
       if (!job.get().barriers().isEmpty()) {
         planner.schemaChanged(SCHEMA, false);
       }
     }
-    return jobs;
   }
 
   private static List<Long> ends(List<Job> jobs) {
