@@ -55,7 +55,7 @@ In two switchovers, a libpq writer with both hosts failed only while writes were
 | All that use `Replication`, by `IGNORE_SLOWNESS` and `WAIT_FOR_HEADS` | That a healthy node or head keeps its role in their situations | The scenarios, and the tests that ask for `leavingSilentHeads` |
 | All that shared a server | The decoder among other tests' WAL and roles. Nothing asserted that, but it was a free fuzzer | Examples in `DecoderObstaclesTest` and `WalDecoderMemoryTest` |
 | Scenarios and benches, whose nodes have no optimizing compiler | Races that only optimized code has | Unit tests, and the bench when it is run by hand |
-| `DatabaseAccessTest` | That a password inside a URI stays out of the logs: it now comes from the environment | No test of `run` was found |
+| `DatabaseAccessTest` | That a password inside a URI stays out of the logs, since both came from the environment | Mended: the replica's URI now has it, in a file |
 | `DefaultPrivilegesTest.onOneServer` | Its role loses a table before the promotion. Otherwise it may now read the promotion's records, which is intended | `OrdinaryOwnerTest` |
 | The case `password_on_the_command_line_shows_for_a_moment` | It was removed, but its assertion would still fail: a refused argument is in the process list for a moment too | Nothing. The manual says so |
 | `ReloadTest.aSiteTakesThePlaceOfTheFirst…` | That `run` goes on with a file that was rolled back. It now exits with 2, as intended | The same test expects that |

@@ -100,7 +100,7 @@ class DatabaseAccessTest {
     Database ledger = server.createDatabase("ledger");
     ledger.execute("CREATE TABLE keyless (v int)");
     String source = uri("tidemark_source", "ledger", verified).replace(":" + SECRET, "");
-    String replica = uri("tidemark_replica", "replica", verified).replace(":" + SECRET, "");
+    String replica = uri("tidemark_replica", "replica", verified);
     try (Bank bank = Bank.open(ledger, BankLoad.of(5, 200, BankLoad.Keys.SKEWED, 200));
         Scope scope = new Scope()) {
       grantWhatARefusalAsksFor(tidemark, ledger, source, replica);
@@ -112,7 +112,7 @@ class DatabaseAccessTest {
               "run",
               "--source",
               source,
-              "--replica=" + replica,
+              fileWith(replica),
               "--channels=4",
               "--accept=plain-role");
       awaitReadable(run);
@@ -140,7 +140,7 @@ class DatabaseAccessTest {
   }
 
   private static void grantWhatARefusalAsksFor(
-      Launcher tidemark, Database ledger, String source, String replica) {
+      Launcher tidemark, Database ledger, String source, String replica) throws IOException {
     for (String argument :
         List.of(
             "--source=" + uri("tidemark_source", "ledger", verified),
@@ -150,12 +150,16 @@ class DatabaseAccessTest {
       assertThat(finish(tidemark.start("grants", argument), 2))
           .contains("an argument has a password");
     }
-    server.database("postgres").execute("ALTER ROLE tidemark_replica PASSWORD 'another'");
-    ChildProcess early =
-        tidemark.startWith(WITH_PASSWORD, "run", "--source", source, "--replica", replica);
+    String wrong = fileWith(replica + "&password=" + SECRET + "x");
+    ChildProcess early = tidemark.startWith(WITH_PASSWORD, "run", "--source", source, wrong);
     assertThat(finish(early, 2)).contains("tidemark grants", "right password");
-    server.database("postgres").execute("ALTER ROLE tidemark_replica PASSWORD '" + SECRET + "'");
     ledger.execute(finish(tidemark.startWith(WITH_PASSWORD, "grants", "--source", source), 0));
+  }
+
+  /** The option for a new configuration file, where a URI may have a password. */
+  private static String fileWith(String replica) throws IOException {
+    Path file = Files.createTempFile(scratch.folder(), "tidemark", ".toml");
+    return "--config=" + Files.writeString(file, "replica = \"%s\"\n".formatted(replica));
   }
 
   private static void checkDestroy(Launcher tidemark, Database ledger) {
