@@ -383,6 +383,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [An old source that was restored answered, and took writes](restored-old-source-answered-and-took-writes.md) |
 | Wrong answer | [An older description gave a table its former name back after an unreported rename](an-older-description-undid-an-unreported-rename.md) |
 | Wrong answer | [An older description undid a `DETACH` that no trigger had reported](an-older-description-undid-an-unreported-detach.md) |
+| Wrong answer | [A parent was opened again with a partition that had left it](a-parent-reopened-with-a-partition-that-had-left.md) |
 | Wrong answer | [An only head opened while the head that had left the file still had its lease](only-head-opened-within-its-predecessors-lease.md) |
 | Wrong answer | [An only head that left the file with its copy went on answering](head-that-left-the-file-goes-on-answering.md) |
 | Wrong answer | [An open cursor followed a change of `tidemark.as_of`](a-cursor-follows-a-change-of-as-of.md) |

@@ -398,10 +398,25 @@ final class CatalogUpdater {
       return;
     } else if (draft.partitioned.contains(relation)) {
       // A partitioned table has no rows, and its partitions came with this message.
-      draft.closed.remove(relation);
+      if (!hasUndescribedPartition(relation)) {
+        draft.closed.remove(relation);
+      }
     } else if (draft.tracked.get(relation).storage().publishedAs() != 0) {
       draft.beginResync(relation, token);
     }
+  }
+
+  /**
+   * Whether the catalog has an open partition under this parent that the message lacks. It has left
+   * without a report, or an older description has put it back, so the parent would show its rows.
+   */
+  private boolean hasUndescribedPartition(int parent) {
+    Set<Integer> described = new HashSet<>();
+    ddl.relations().forEach(state -> described.add(state.id()));
+    return draft.tracked.entrySet().stream()
+        .filter(child -> child.getValue().parents().contains(parent))
+        .map(Map.Entry::getKey)
+        .anyMatch(id -> !described.contains(id) && !draft.closed.containsKey(id));
   }
 
   private void remove(int relation) {
