@@ -15,6 +15,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.InjectionPoint;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 
@@ -22,6 +23,8 @@ import tidemark.lab.rig.Site;
 class LargeSchemaChangeTest {
   private static final Map<String, String> SMALL_LOCK_TABLE =
       Map.of("shared_buffers", "32MB", "max_locks_per_transaction", "15", "max_connections", "30");
+
+  private static final String HEAD_INSTALLED = "head-installed";
 
   private static final String SCHEMA =
       """
@@ -49,12 +52,12 @@ class LargeSchemaChangeTest {
     try (Site site =
             Site.start(
                 new Site.Layout(1, 1, heads, false), () -> Postgres.start(SMALL_LOCK_TABLE));
-        Connection first = takeSpareLocks(site.servers().get(0).database());
-        Connection second = heads == 0 ? first : takeSpareLocks(site.servers().get(1).database());
+        Connection first = takeSpareLocks(site.copies().get(0).database());
         Replication replication =
             heads == 0
                 ? Replication.between(source, site.copies().get(0).database())
-                : Replication.between(source, site, cluster -> cluster)) {
+                : Replication.between(source, site, cluster -> cluster.attach(HEAD_INSTALLED));
+        Connection second = heads == 0 ? first : takeSpareLocksOfHead(replication)) {
       replication.catchUp();
       Database copy = site.copies().get(0).database();
       source.execute(
@@ -167,6 +170,14 @@ class LargeSchemaChangeTest {
   private static String forEach(int count, String statement) {
     return "DO $$ BEGIN FOR n IN 1..%d LOOP EXECUTE format('%s', n); END LOOP; END $$"
         .formatted(count, statement);
+  }
+
+  /** Between its installation, which needs some 450 locks, and its first table. */
+  private static Connection takeSpareLocksOfHead(Replication replication) throws SQLException {
+    try (InjectionPoint installed = replication.cluster().attach(HEAD_INSTALLED)) {
+      installed.awaitReached(Replication.TIMEOUT);
+      return takeSpareLocks(replication.replica());
+    }
   }
 
   /**
