@@ -43,6 +43,10 @@ The replica lagged by up to two minutes, so many of those reads saw one state. O
 | The look for changed owners of views and routines is part of every look at the source. With 2,000 views and 5,000 functions it took 7 to 14 ms, on busy cores | Open. Under logical decoding every commit waits for that |
 | `COPY table TO` on a sealed source gives the rows as of the seal | Open. `COPY` runs no plan. Privileges and policies let a superuser pass, and change what the catalogs are compared by. Nothing was built |
 
+A whole run of the tests showed half a transaction, when [a parent was opened over a partition that had left it](bugs/a-parent-reopened-with-a-partition-that-had-left.md). That race is older than these changes, and takes the walsender and a `DETACH` that fires no trigger.
+The review inferred the same order from the log as the fix's author, and wrote nearly the same fix, which was dropped. The one that was kept passes over a partition that is closed.
+By reading, that leaves a narrow case: the partition's own resync has begun before the older description, and ends before the next look. It was not tried.
+
 `promote --source-lost` now exits with 0 when it leaves out a view that could not be printed. That is its documented answer for all that it lists as left out, and a restrictive policy that cannot be made still lets no row pass.
 
 In two switchovers, a libpq writer with both hosts failed only while writes were stopped, for 2.8 and 2.3 s. All 28 tables were equal afterwards.
@@ -57,6 +61,7 @@ In two switchovers, a libpq writer with both hosts failed only while writes were
 | Scenarios and benches, whose nodes have no optimizing compiler | Races that only optimized code has | Unit tests, and the bench when it is run by hand |
 | `DatabaseAccessTest` | That a password inside a URI stays out of the logs, since both came from the environment | Mended: the replica's URI now has it, in a file |
 | `DefaultPrivilegesTest.onOneServer` | Its role loses a table before the promotion. Otherwise it may now read the promotion's records, which is intended | `OrdinaryOwnerTest` |
+| `LargeSchemaChangeTest` | That a head can be installed with 450 locks. The new guards need more; PostgreSQL's default has some 6,400 | Its schema changes still get only 450 |
 | The case `password_on_the_command_line_shows_for_a_moment` | It was removed, but its assertion would still fail: a refused argument is in the process list for a moment too | Nothing. The manual says so |
 | `ReloadTest.aSiteTakesThePlaceOfTheFirst…` | That `run` goes on with a file that was rolled back. It now exits with 2, as intended | The same test expects that |
 
