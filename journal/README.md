@@ -20,6 +20,8 @@ Start here.
 | [queue](queue.md) | Why the queues are in BookKeeper and not in Kafka |
 | [replica-layout](replica-layout.md) | How a table, an undo table and a view show readers the state at one LSN |
 | [two-layouts](two-layouts.md) | Real tables beside row versions: what the two share, and how the extension's guard learns the rest |
+| [one-transaction](one-transaction.md) | The extension: several processes write real tables under one XID, and what that needs to be safe |
+| [dealing-jobs](dealing-jobs.md) | The extension's rate beside its prototype's, and each attempt to raise it |
 | [ddl-on-real-tables](ddl-on-real-tables.md) | Schema changes in the transaction that writes the rows, and what one costs |
 | [real-partitions](real-partitions.md) | How a real table's partitions come and go without waiting for a reader |
 | [manifests](manifests.md) | How an idle channel's watermark advances without writes to its queue |

@@ -196,6 +196,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [`resync --all` took a replica for its source](resync-of-all-took-a-replica-for-its-source.md) |
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [`tidemark_cutoff.create()` confirmed a cut-off that lacked a table](the-source-confirmed-a-cutoff-that-lacked-a-table.md) |
+| Wrong answer | [A plan missed a partition that its snapshot saw, and showed half of a commit](a-plan-missed-a-partition-that-its-snapshot-saw.md) |
 | Wrong answer | [A `STRICT` overload skipped its guard](a-strict-overload-skipped-its-guard.md) |
 | Wrong answer | [A `promote` that failed gave the source back beside a promoted site](source-was-given-back-beside-a-promoted-site.md) |
 | Wrong answer | [A `promote` that failed gave the source back beside a promoted site that was away](source-is-given-back-beside-a-promoted-site-that-is-away.md) |
@@ -602,6 +603,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`sslmode=verify-full` accepted a revoked certificate](verify-full-accepted-a-revoked-certificate.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
 | Stop | [A restarted replica kept writers from the primary](a-restarted-replica-kept-writers-from-the-primary.md) |
+| Stop | [A worker that outlived its leader cost the server one background worker for good](a-worker-that-outlived-its-leader-cost-the-server-a-process.md) |
 | Stop | [300,000 columns of excluded tables crashed the node at every start](excluded-columns-filled-the-heap.md) |
 | Stop | [A ZooKeeper that had gone back gave out ledger ids again, and capture stopped](restored-zookeeper-gives-out-ledger-ids-again.md) |
 | Stop | [A `GRANT` on the replica failed while a definition was tried again](a-grant-on-the-replica-failed-beside-a-retry.md) |

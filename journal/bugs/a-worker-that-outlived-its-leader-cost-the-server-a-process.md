@@ -1,6 +1,6 @@
 # A worker that outlived its leader cost the server one background worker for good
 
-Fixed before any release. Readers' queries failed.
+Fixed before any release. Stop.
 
 **Found by.** The long run of `KillTest`, after some forty kills on PostgreSQL 18.1. The short run, and sixty kills on a newer 18 with assertions, had passed.
 
