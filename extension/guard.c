@@ -29,7 +29,6 @@
 
 #include "access/genam.h"
 #include "access/htup_details.h"
-#include "access/parallel.h"
 #include "access/table.h"
 #include "access/tableam.h"
 #include "access/xact.h"
@@ -479,7 +478,7 @@ check_relations(List *range_table, List *permissions)
 		if (OidIsValid(role) || !names_replicated_table || !guard.is_listed)
 			check_table(&guard);
 		names_replicated_table |= OidIsValid(role);
-		if (OidIsValid(role) && !IsParallelWorker() && (guard.asks || all_tables_ask()))
+		if (OidIsValid(role) && !is_shipped(range_table) && (guard.asks || all_tables_ask()))
 			ask_admission(entry->relid, role);
 	}
 }

@@ -39,6 +39,16 @@ static ExecutorStart_hook_type next_start;
 /* Where the current transaction has published its XID. */
 static pg_atomic_uint32 *publication;
 
+/* In a parallel worker, that of the plan which the query's leader has sent. */
+static const List *shipped_range_table;
+
+/* The leader has judged that plan. A query that one of its functions begins here, it has not. */
+bool
+is_shipped(const List *range_table)
+{
+	return range_table == shipped_range_table;
+}
+
 /* For a transaction that has changed guarded_table, just before it commits. */
 void
 announce_commit(void)
@@ -117,7 +127,7 @@ is_named(const RangeTblEntry *entry)
 static bool
 plans_are_guarded(void)
 {
-	return !is_exempt() && !IsParallelWorker() && ActiveSnapshotSet() && database_has_guards();
+	return !is_exempt() && ActiveSnapshotSet() && database_has_guards();
 }
 
 static void
@@ -196,8 +206,10 @@ start_executor(QueryDesc *query, int flags)
 {
 	ListCell *each;
 
+	if (IsParallelWorker() && query->dest->mydest == DestTupleQueue)
+		shipped_range_table = query->plannedstmt->rtable;
 	(next_start != NULL ? next_start : standard_ExecutorStart)(query, flags);
-	if (!plans_are_guarded())
+	if (is_shipped(query->plannedstmt->rtable) || !plans_are_guarded())
 		return;
 	foreach (each, query->plannedstmt->rtable)
 	{

@@ -6,6 +6,7 @@
 #define TIDEMARK_H
 
 #include "access/transam.h"
+#include "nodes/pg_list.h"
 #include "port/atomics.h"
 #include "storage/spin.h"
 
@@ -74,6 +75,7 @@ extern TransactionId members_in_snapshot(Oid parent, bool *is_newest);
 /* guard_plan.c */
 extern void install_plan_guard(void);
 extern void announce_commit(void);
+extern bool is_shipped(const List *range_table);
 
 /* guard_ddl.c */
 extern void install_ddl_guard(void);

@@ -248,6 +248,14 @@ class GuardTest {
           .contains("t as postgres");
       assertThat(refused("P0001", () -> reader.run("TABLE v")).getMessage()).contains("t as bank");
       reader.run("TABLE parent");
+      // The function's query begins in a parallel worker, and the leader never sees it.
+      reader.run(
+          """
+          CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql PARALLEL SAFE
+          AS $$ BEGIN RETURN (SELECT max(id) FROM t); END $$; SET %s = on"""
+              .formatted(version == Version.V15 ? "force_parallel_mode" : "debug_parallel_query"));
+      assertThat(refused("P0001", () -> reader.run("DO $$ BEGIN PERFORM peek() FROM part; END $$")).getMessage())
+          .contains("t as postgres", "parallel worker");
       refused("P0001", () -> reader.run("SET LOCAL tidemark.as_of = 'yesterday'; TABLE parent"));
       reader.run("TABLE parent");
       leader.run("INSERT INTO tidemark_data.guarded_table (relation, asks) VALUES (0, true)");
