@@ -254,7 +254,9 @@ class GuardTest {
           CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql PARALLEL SAFE
           AS $$ BEGIN RETURN (SELECT max(id) FROM t); END $$; SET %s = on"""
               .formatted(version == Version.V15 ? "force_parallel_mode" : "debug_parallel_query"));
-      assertThat(refused("P0001", () -> reader.run("DO $$ BEGIN PERFORM peek() FROM part; END $$")).getMessage())
+      assertThat(
+              refused("P0001", () -> reader.run("DO $$ BEGIN PERFORM peek() FROM part; END $$"))
+                  .getMessage())
           .contains("t as postgres", "parallel worker");
       refused("P0001", () -> reader.run("SET LOCAL tidemark.as_of = 'yesterday'; TABLE parent"));
       reader.run("TABLE parent");
