@@ -39,3 +39,8 @@ On the server the cost follows the change. In Java each change still copies and 
   The gate then still did nothing, since it waited for the copy to pass that LSN. It now goes by how far the open batch is written.
 - **`DROP NOT NULL` on a parent left its partitions' on PostgreSQL 18,** where a redundant `SET NOT NULL` had made them local. Each partition is now told too.
 - **Three changes cost a resync that they did not need:** a type dropped with its columns, a virtual column's new type, and a renamed column in its expression. The scripts of `SchemaChangeTest` count resyncs, and found them.
+- **Readers held a change to two tables off for ever.** A short `deadlock_timeout`, which makes autovacuum give way, also made the batch the victim of every deadlock before any reader was ended. It is now longer once `apply.evict-after` has passed.
+  An independent test found this, and the next two.
+- **An older snapshot missed rows that had moved from a default partition to a new one,** since its query was pruned to the new one. The parent now refuses it.
+- **A new column gave an older snapshot XX000** if a partition two levels down was still leaving. The whole tree's marks are now finished first.
+- **The status blamed a slow batch while the site waited for a closed table,** once another table's resync had lifted the gate's hold. No batch had committed the closure, so the gate now asks capture. The fuzzer found it.

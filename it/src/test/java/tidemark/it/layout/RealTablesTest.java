@@ -327,6 +327,24 @@ class RealTablesTest {
   }
 
   @Test
+  void theStatusNamesAClosedTableThatNoBatchHasCommitted() {
+    replication.assertSameAfter("CREATE TABLE unfit (k int); CREATE TABLE beside AS SELECT 1 AS k");
+    source.execute("ALTER TABLE unfit ADD _tm_unfit int");
+    try {
+      // Another table's rows end the gate's hold before the closure.
+      Commands.finish(replication.cluster().command("resync", "--no-wait", "public.beside"), 0);
+      eventually(() -> assertThat(replication.run().log()).contains("rows of public.beside"));
+      String waiting =
+          "SELECT wait_tables FROM tidemark.status WHERE wait_cause = 'closed_table' AND lag > '%s'::interval + '2 s'"
+              .formatted(replica.value("SELECT lag FROM tidemark.status"));
+      eventually(() -> assertThat(replica.rows(waiting)).containsExactly("{public.unfit}"));
+    } finally {
+      source.execute("DROP TABLE unfit");
+      replication.catchUp();
+    }
+  }
+
+  @Test
   void aReaderCanWaitForAnLsnButNotReadThePast() throws SQLException {
     try (Connection reader = replica.connectAsReader()) {
       String lsn = "'" + replication.sourceLsn() + "'";

@@ -270,10 +270,15 @@ public final class StatusBuilder {
     }
     Map<String, ClosureReason> closures = site.frontier().catalog().closuresByName();
     Lsn whole = site.frontier().lastWhole().lsn();
-    Optional<TimedLsn> held = site.heldAt().filter(frontier::covers);
+    Catalog captured = poller.captured();
+    Optional<TimedLsn> held =
+        (UpstreamPoller.holdsItself(site) && captured.holdsSites()
+                ? Optional.of(captured.lastWhole(frontier))
+                : site.heldAt())
+            .filter(frontier::covers);
     if (held.isPresent() && !site.frontier().catalog().holdsSites()) {
       whole = closures.isEmpty() ? held.get().lsn() : whole;
-      closures.putAll(poller.captured().closuresByName());
+      closures.putAll(captured.closuresByName());
     }
     // A table that is closed in the initial sync has never been complete on the replica.
     boolean fromTheStart = whole.equals(Lsn.ZERO) || whole.bits() + 1 == setup.start().bits();

@@ -51,6 +51,7 @@ import tidemark.node.status.Status;
 public final class UpstreamPoller {
   private static final Logger LOG = LoggerFactory.getLogger(UpstreamPoller.class);
   private static final long NOTES_MILLIS = 500;
+  private static final long BEHIND_MICROS = 1_000_000;
   private static final long SOURCE_POLL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long NODE_POLL_MILLIS = 1000;
   private static final long READINESS_POLL_MILLIS = 20_000;
@@ -111,13 +112,24 @@ public final class UpstreamPoller {
   public void keepReadingCatalog(SchemaHistory schemaHistory, Supplier<ClusterSnapshot> controller)
       throws Exception {
     for (; ; Thread.sleep(NOTES_MILLIS)) {
-      boolean held = controller.get().sites().stream().anyMatch(site -> site.heldAt().isPresent());
+      boolean held = controller.get().sites().stream().anyMatch(UpstreamPoller::mayBeHeld);
       captured = held ? schemaHistory.at(Lsn.MAX) : Catalog.EMPTY;
     }
   }
 
+  /** Real tables stop short of a closure by themselves, also once the gate has lifted its hold. */
+  private static boolean mayBeHeld(ClusterSnapshot.Site site) {
+    return site.heldAt().isPresent()
+        || (holdsItself(site) && site.gate().micros() - site.consistent().micros() > BEHIND_MICROS);
+  }
+
+  static boolean holdsItself(ClusterSnapshot.Site site) {
+    return site.spec().publishesByCommit() && site.spec().waitsForClosedTables();
+  }
+
   /**
-   * Capture's latest catalog while a site is held before a closed table; otherwise an empty one.
+   * Capture's latest catalog while a site may be held before a closed table; otherwise an empty
+   * one.
    */
   Catalog captured() {
     return captured;
