@@ -22,7 +22,7 @@ of the same transaction, so memory is bounded. A barrier ends a job and not the 
 Two first choices were wrong:
 
 - **Equal bytes for every channel.** A large transaction lies on a few channels, so each batch passed 256 kB of it, and every later commit waited behind that. Beside a batch of two million rows
-  the lag grew by half a second each second while the leader was mostly idle. The bytes are now divided by what each channel has waiting.
+  on a busy machine, the lag grew by half a second each second while the leader was mostly idle. The bytes are now divided by what each channel has waiting.
 - **Always 256 barriers.** An independent test under load found the replica standing for three minutes: a batch with the locks of several schema changes lost a deadlock with some reader at every try,
   and each try was larger. After a lost lock wait a batch now ends with its first schema change, and each that commits allows one more.
 
@@ -93,3 +93,37 @@ Three sabotages were **not** caught, and were left out. Ignoring the term, and i
 A batch that writes over an early leader's rows passed 2,000: such a leader is always rolled back before its commit, so the lock matters only for how long the batch waits.
 
 ## Where the time goes
+
+A quiet machine of 32 cores, PostgreSQL 18 as source and replica, fsync on, loopback, no standby beside it: `bench --layout tables --source postgres --peers none --where`.
+These are one or two runs each, and so no figures to quote. No run had a violation, and all ended with equal rows.
+
+**At the bank's load** (120,000 rows/s, 15 to 20 s, with equal bytes for every channel):
+
+| | Lag p50; p99, ms | Age p50 when queued; published | Replica's cores; apply's | Writers running; waiting for a buffer or the WAL |
+|---|--:|--:|--:|--:|
+| `bank`, 24 workers | 19; 32 | 6.1; 17.2 | 2.7; 0.4 | 1.7; 0.9 |
+| `core`, 24 workers | 41; 571 | 11.1; 35.8 | 3.6; 0.7 | 2.4; 1.4 |
+| `core`, 4 workers | 37; 632 | 7.2; 37.2 | 2.9; 0.8 | 1.9; 0.0 |
+| `core` beside a batch of 5 million rows, bytes divided | 54; 519, **worst 841** | 10.5; 40.8 | 5.8; 0.7 | 4.6; 3.7 |
+| Goal | 10; 50, worst 1,000 | | 2.5 | |
+
+A commit waits on average for half a batch and then for its own, so a p50 of 10 ms needs a batch of under 3 ms. On `bank` it takes about 7, of which the leader's Java thread has a fifth.
+On a busy machine at 10,000 transactions a second, the server's medians were 1.7 ms for the rows, 0.8 for the 40 positions, 0.2 for the consistent LSN and 0.9 for the commit. All are in series.
+On `core` a batch takes about 20 ms. **Why is not measured,** nor why its p99 is 15 times its p50. There is a schema change only every 15 s; in one trace, the statements of a midnight
+were spread over 0.8 s, and the job after each schema change took 50 to 90 ms where others took 5 to 10.
+
+**From the queues** (4.8 million rows of `core`, 7.2 million of `bank`; the rate includes 0.5 to 0.9 s to start):
+
+| | Rows/s | Writers running; idle; waiting for the WAL; for a buffer | Leader waits for its client |
+|---|--:|--:|--:|
+| `core`, 24 workers, equal bytes | 370,000 | 5.9; 11.5; 4.2; 2.1 | 21% |
+| `core`, 16 workers, equal bytes | 449,000; 407,000; 418,000 | 5.8; 7.9; 1.4; 0.6 | 22% |
+| `core`, 16 workers, **bytes divided** | 466,000; 460,000 | 5.8; 7.7; 1.6; 0.6 | 25% |
+| `bank`, 16 workers, equal bytes | 815,000 | 6.4; 6.5; 1.2; 1.5 | |
+| Goal | 1,100,000 | | |
+
+Dividing the bytes gains 12% in alternating runs. All channels end together, so there is no tail. The machine is two thirds idle, and the disk busy for a tenth of the time.
+A row of `core` costs the replica 14 µs, so 16 workers that never waited would reach 1.1 million. The apply node takes 4 µs with reading and compiling, on threads of which none is above a fifth of a core. So the fold is not the limit.
+
+**What stands in the way** is that workers idle for half of the time: while the leader receives a job, stores positions and commits, and at each job's end. The next steps would be
+a `write` that returns at once, so that the next job's transfer and the positions overlap the workers, and fewer workers than the default of 24.
