@@ -109,7 +109,7 @@ def no_preloading(stand):
 
 
 @fault
-def old_disk(stand):
+def old_disk(stand, meanwhile=None):
     folder = stand.replica.folder
     stand.replica.stop()
     subprocess.run(["cp", "-a", folder, f"{folder}.old"], check=True)
@@ -119,6 +119,8 @@ def old_disk(stand):
     stand.replica.stop()
     shutil.rmtree(folder)
     os.rename(f"{folder}.old", folder)
+    if meanwhile:
+        meanwhile(stand)
     stand.replica.start()
 
 
@@ -132,6 +134,18 @@ def empty_disk(stand):
     (folder / "postgresql.conf").write_text(settings)
     stand.replica.start()
     stand.replica.sql(ROLES)
+
+
+@fault
+def old_disk_and_kill_node(stand):
+    old_disk(stand, kill_node)
+
+
+@fault
+def interrupted_rebuild(stand):
+    empty_disk(stand)
+    one_of(stand, "SELECT pid FROM pg_stat_progress_copy UNION SELECT 0 FROM pg_class WHERE relname = 'bulk'")
+    random.choice([kill_node, kill_server])(stand)
 
 
 @fault
