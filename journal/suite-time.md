@@ -116,7 +116,7 @@ No assertion was changed or removed.
 | Tests | Change |
 |---|---|
 | All that call `Servers.newDatabase` | Their server has 300 connections, 100 slots and 64 MB of buffers, and no other test's traffic. They no longer meet other databases' WAL by chance |
-| All that start a `Replication` | No role moves for slowness. No integration test outside the scenarios asked for that |
+| All that start a `Replication` | No role moves for slowness, but in `HalfCutLinksTest`. We had overlooked that one, and it failed in the whole run |
 | Those with two heads and no proxies | The gate waits a minute for a head, and not 1.5 s |
 | `OneMachineTest.aHeadThatFreezes…`, `LostCopyOrHeadTest.aHeadAnswersWhile…` and `.aLostHeadLeaves…`, `KnownTablesTest`, `ReadersWithoutAGateTest` with two heads | They ask for the 1.5 s, as before |
 | `FreedColumnsTest`, `PartialDumpTest`, `DdlBacklogTest` | They lock the gate's row under `READ COMMITTED`, as `KnownTablesTest` has since it lost that race |

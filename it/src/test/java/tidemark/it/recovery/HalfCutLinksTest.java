@@ -15,6 +15,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Wait;
 import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.InjectionPoints;
 
 /** One link between two nodes is cut, and all others are whole. */
 class HalfCutLinksTest {
@@ -31,7 +32,8 @@ class HalfCutLinksTest {
                 source,
                 Servers.newDatabase(),
                 it ->
-                    it.shape(ClusterShape.parse("coordination+queue+capture,2xgate,apply"))
+                    it.detach(InjectionPoints.IGNORE_SLOWNESS)
+                        .shape(ClusterShape.parse("coordination+queue+capture,2xgate,apply"))
                         .setFor("apply1", "nodes.gate1.port", Integer.toString(link.port())))) {
       LocalCluster cluster = replication.cluster();
       port.complete(cluster.config().member("gate1").port());
@@ -59,7 +61,8 @@ class HalfCutLinksTest {
                 source,
                 Servers.newDatabase(),
                 it ->
-                    it.shape(ClusterShape.parse("coordination+queue+gate+apply,2xcapture"))
+                    it.detach(InjectionPoints.IGNORE_SLOWNESS)
+                        .shape(ClusterShape.parse("coordination+queue+gate+apply,2xcapture"))
                         .setFor(
                             "capture1",
                             "source",
