@@ -7,7 +7,7 @@ and every run's tables were checked. CPU is the whole server's. [`dealing.patch`
 
 ## Flat out
 
-24 workers, three million rows in jobs of 100,000, one job for each commit. The last four columns are the share of the workers' samples, in the middle run.
+24 workers, three million rows in jobs of 100,000, one job for each commit. The last four columns are the share of the workers' samples in one of the runs; the others are within a few points.
 
 | | Thousand rows a second | µs a row | Running | Page locks | `WALInsert` | Idle |
 |---|--:|--:|--:|--:|--:|--:|
