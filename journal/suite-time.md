@@ -123,3 +123,4 @@ No assertion was changed or removed.
 | `DefaultPrivilegesTest.onOneServer` and `.onShardsAndTheirHead` | Before the promotion, the roles lose one table. A promotion now shows its records to whoever can dump all else, which the default privileges had made of them. The check is the same |
 | `SimulationTest` | Its methods run side by side. One of them had kept a single core busy for 52 s |
 | `LargeSchemaChangeTest.itIsMadeInStepsThatSurviveAKill`, with a head | The head's spare locks are taken at the injection point `head-installed`, and not before the start. **Its installation is no longer tested with 450 locks,** which new guards have made too few. The first tables and all changes still are |
+| `StoppedSourceTest.aPlainRoleEnds…` | The replica gets the role `plain`. A promotion now refuses for its missing grants before it looks for superusers |

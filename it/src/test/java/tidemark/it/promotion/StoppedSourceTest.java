@@ -499,8 +499,9 @@ class StoppedSourceTest {
       String uri = source.uri().replace("postgres@", "plain@");
       source.execute(
           finish(Commands.start(scratch, "grants", List.of("grants", "--source", uri)), 0));
-      try (LocalCluster cluster =
-              Replication.usual(LocalCluster.between(uri, Servers.newDatabase())).start();
+      Database replica = Servers.newDatabase();
+      replica.execute("CREATE ROLE plain");
+      try (LocalCluster cluster = Replication.usual(LocalCluster.between(uri, replica)).start();
           Connection walsender =
               DriverManager.getConnection(
                   "jdbc:postgresql://%s:%d/source?user=teller&replication=database&preferQueryMode=simple&assumeMinServerVersion=10"
