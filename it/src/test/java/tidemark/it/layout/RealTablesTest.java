@@ -281,7 +281,7 @@ class RealTablesTest {
     while (!isDone.get()) {
       try (Connection connection = replica.connect()) {
         while (!isDone.get() && outcome(connection, sql).isEmpty()) {
-          Thread.yield();
+          Thread.onSpinWait();
         }
       } catch (SQLException e) {
         throw new AssertionError(e);
