@@ -104,6 +104,27 @@ Afterwards **an idle replicator costs 0.3 cores, and its servers 0.1:** some six
 
 **Wrong guesses.** We expected the warming threads to be the rehearsal; most of it was the self-test. We then blamed Netty's OpenSSL for loading it, but ZooKeeper's TLS server does. And `perf record` of a process tree at 99 Hz saw only 1,305 of 2,054 s, so a second profile was taken of whole cores. It had the same shape.
 
+### The first whole run
+It had 20 of the 32 cores, beside other work on the rest. The parts before the integration tests ran separately, since a unit test failed.
+
+| Phase | Time | The cores |
+|---|---|---|
+| Installing, linters and the launcher's build | 40 s | Not measured |
+| `core`, with the simulation's search of 143 s | 4 min 10 s | The open bugs' 75 cases took 184 s beside it. Half or more were idle once those had ended |
+| `node` | 1 min 25 s | Mostly idle |
+| 1,794 integration tests | 45 min 7 s | 0.5 to 4 idle in spot checks, and a fifth in the kernel. The whole machine's load average was 50 to 160 |
+
+Half of the tests had ended after 26 minutes, 90% after 40.5, and 99% after 44.6, so there is no tail. The last were methods of `LastRevokeTest`, of 15 to 19 s. The first 13 minutes went to 167 long tests, in which
+PostgreSQL took half of the time. In the one scenario that we logged, that was mostly the checker's own reads. The 63 scenarios had a tenth of all tests' seconds.
+
+**That is 54,000 core-seconds, or 30 for each test. On 32 cores it would be 28 minutes, and about 34 with the phases before it, so we expect the goal to be missed.** What is left:
+- About 3 minutes: Maven's modules run one after the other, so the integration tests wait for the unit tests.
+- Up to a tenth: `Admission` wants three idle cores for half a second before it admits beyond the claims, which is slow for tests of a second or two.
+- A source and its replica on one server keep each other busy, since each publishing is WAL to be read. Idle for 12 s, they cost 4.5 s, and 3.1 s on two servers. Many tests count on their common roles.
+- Shared replicators, and fewer threads that poll.
+
+Five integration tests failed, and only one by a race, which was [the product's](bugs/a-parent-reopened-with-a-partition-that-had-left.md). The other four are below. One was our own doing, and three met other changes to the product.
+
 ### Injection points
 `InjectionPoints` holds a thread at a named place, or switches a heuristic off, while a file of that name exists. Files need no port, and work across restarts and for commands. We considered a setting, which users could copy, and
 a service on the tests' class path, whose search opens every jar at each start.
