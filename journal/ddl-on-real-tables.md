@@ -44,3 +44,4 @@ On the server the cost follows the change. In Java each change still copies and 
 - **An older snapshot missed rows that had moved from a default partition to a new one,** since its query was pruned to the new one. The parent now refuses it.
 - **A new column gave an older snapshot XX000** if a partition two levels down was still leaving. The whole tree's marks are now finished first.
 - **The status blamed a slow batch while the site waited for a closed table,** once another table's resync had lifted the gate's hold. No batch had committed the closure, so the gate now asks capture. The fuzzer found it.
+- **A resync in place did not prove a virtual column again,** so a table reopened although the source's stop words had been edited. Emptying a table now repeats the check, as creating one does.

@@ -17,8 +17,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.RealTables;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
@@ -154,8 +156,10 @@ class VirtualColumnsTest {
 
   /** The servers share their files, so this source is made to name a folder of its own. */
   @SideBySide
-  @Test
-  void oneIsClosedWhenTheSourcesStopWordsAreEdited() throws IOException, SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneIsClosedWhenTheSourcesStopWordsAreEdited(boolean onRealTables)
+      throws IOException, SQLException {
     Database source = Servers.newDatabase(Postgres.Version.V18);
     source.execute(
         "CREATE TABLE notes (k int PRIMARY KEY, t text, words tsvector GENERATED ALWAYS AS (to_tsvector('english', t)) VIRTUAL)",
@@ -179,9 +183,16 @@ class VirtualColumnsTest {
           "CREATE FUNCTION pg_catalog.pg_config(OUT name text, OUT setting text) RETURNS SETOF"
               + " record"
               + " LANGUAGE sql AS $$ SELECT 'SHAREDIR', '%s' $$".formatted(scratch.folder()));
-      try (Replication replication =
-          Replication.between(
-              source, Servers.newDatabase(Postgres.Version.V18), Replication::continuing)) {
+      try (RealTables real =
+              onRealTables
+                  ? RealTables.of(source, Postgres.Version.V18, Replication::continuing)
+                  : null;
+          Replication versions =
+              onRealTables
+                  ? null
+                  : Replication.between(
+                      source, Servers.newDatabase(Postgres.Version.V18), Replication::continuing)) {
+        Replication replication = onRealTables ? real.replication() : versions;
         replication.assertSameAfter("ALTER TABLE notes ADD v int");
         assertThat(replication.run().log()).doesNotContain("resyncing table");
 

@@ -247,6 +247,8 @@ final class SchemaScript {
       call("rename_table", table, Sql.literal(source.schema()), Sql.literal(source.name()));
     }
     if (effects.emptied().contains(table.id())) {
+      // The source asks for a resync when it has come to compute a column otherwise.
+      add(table, new GeneratedColumnCheck(table.source()).ofAll());
       call(
           "discard_rows", table, "true", Boolean.toString(effects.refilled().contains(table.id())));
     }
