@@ -22,6 +22,7 @@ Start here.
 | [two-layouts](two-layouts.md) | Real tables beside row versions: what the two share, and how the extension's guard learns the rest |
 | [one-transaction](one-transaction.md) | The extension: several processes write real tables under one XID, and what that needs to be safe |
 | [dealing-jobs](dealing-jobs.md) | The extension's rate beside its prototype's, and each attempt to raise it |
+| [batches-on-real-tables](batches-on-real-tables.md) | Where a batch of all channels ends, who publishes it, large transactions, and why the workers idle |
 | [ddl-on-real-tables](ddl-on-real-tables.md) | Schema changes in the transaction that writes the rows, and what one costs |
 | [real-partitions](real-partitions.md) | How a real table's partitions come and go without waiting for a reader |
 | [manifests](manifests.md) | How an idle channel's watermark advances without writes to its queue |

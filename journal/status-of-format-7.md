@@ -1,4 +1,6 @@
-# Status
+# The status at format 7
+
+This is how things stood at `04c07c65`. Its leads still hold, unless [the present status](status.md) or the index of bugs says otherwise.
 
 Only bugs have been fixed since `c97154d8`. [The index](bugs/README.md) has each, and [the README](../README.md#known-issues) the open ones. [The goals of that release](goals-of-format-6.md) are on a page of their own.
 
