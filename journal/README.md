@@ -107,6 +107,7 @@ Start here.
 | [reading-without-a-gate](reading-without-a-gate.md) | How a head whose lease has ended knows that it is still the active one |
 | [following-the-primary](following-the-primary.md) | Leaving a silent source as soon as its standby is promoted |
 | [stale-zookeeper-reads](stale-zookeeper-reads.md) | Why a ledger is removed, and a term confirmed, only by a quorum |
+| [three-servers-without-a-quorum](three-servers-without-a-quorum.md) | A standstill of ZooKeeper that was seen once, and the attempt to repeat it |
 | [full-disks](full-disks.md) | A bookie whose disk fills up |
 | [source-history](source-history.md) | Detecting a source whose WAL has diverged after a restore or failover |
 | [one-way](one-way.md) | What a commit waits for on the source |
