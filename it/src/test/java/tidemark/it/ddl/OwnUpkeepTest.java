@@ -24,6 +24,7 @@ class OwnUpkeepTest {
             Servers.newDatabase(),
             Servers.newDatabase(),
             cluster -> cluster.set("apply.evict-after", "1h"));
+    replication.catchUp(); // A table that is created during the first sync can be closed at first.
   }
 
   @AfterAll
