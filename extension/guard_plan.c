@@ -39,6 +39,9 @@ static ExecutorStart_hook_type next_start;
 /* Where the current transaction has published its XID. */
 static pg_atomic_uint32 *publication;
 
+/* Whether the current transaction has planned for members that are no longer the newest. */
+static bool has_outdated_plan;
+
 /* In a parallel worker, that of the plan which the query's leader has sent. */
 static const List *shipped_range_table;
 
@@ -78,6 +81,21 @@ withdraw_announcement(ResourceReleasePhase phase, bool is_commit, bool is_top_le
 	{
 		pg_atomic_exchange_u32(publication, InvalidTransactionId);
 		publication = NULL;
+	}
+}
+
+/*
+ * PostgreSQL keeps a transient plan for as long as xmin stays the same, which a long write
+ * elsewhere makes it do. The next transaction would then be refused once.
+ */
+static void
+forget_outdated_plans(XactEvent event, void *unused)
+{
+	if (has_outdated_plan &&
+		(event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE))
+	{
+		ResetPlanCache();
+		has_outdated_plan = false;
 	}
 }
 
@@ -139,6 +157,7 @@ tag_plan(PlannedStmt *plan, Oid relation)
 
 	/* Such a plan is made again when the transaction's xmin has changed. */
 	plan->transientPlan |= !is_newest;
+	has_outdated_plan |= !is_newest;
 	if (!TransactionIdIsValid(members))
 		return;
 	tag = makeNode(PlanInvalItem);
@@ -226,4 +245,5 @@ install_plan_guard(void)
 	next_start = ExecutorStart_hook;
 	ExecutorStart_hook = start_executor;
 	RegisterResourceReleaseCallback(withdraw_announcement, NULL);
+	RegisterXactCallback(forget_outdated_plans, NULL);
 }

@@ -157,7 +157,10 @@ class GuardTest {
   void aParentShowsEachSnapshotItsOwnPartitions(Version version) {
     Database database = Replicas.newDatabase(version);
     try (Client leader = serving(database);
-        Client reader = Client.owner(database)) {
+        Client reader = Client.owner(database);
+        Client longWriter = Client.owner(database)) {
+      // It gives both of the reader's transactions the same xmin.
+      longWriter.run("BEGIN; SELECT pg_current_xact_id()");
       reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
       leader.runAsOwner(
           "CREATE TABLE next (id int); ALTER TABLE parent ATTACH PARTITION next FOR VALUES IN (2)");
@@ -219,7 +222,7 @@ class GuardTest {
       overtaken.join();
 
       CompletableFuture<Void> rolls =
-          inBackground(() -> IntStream.range(5, 30).forEach(n -> addPartition(leader, n)));
+          inBackground(() -> IntStream.range(5, 300).forEach(n -> addPartition(leader, n)));
       for (int i = 0; !rolls.isDone(); i++) {
         try {
           assertThat(reader.value(i % 2 == 0 ? query : "EXECUTE cached")).isEqualTo("0");
