@@ -21,6 +21,7 @@
 
 #include "access/parallel.h"
 #include "access/xact.h"
+#include "catalog/pg_class.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "optimizer/planner.h"
@@ -28,6 +29,7 @@
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/plancache.h"
+#include "utils/relcache.h"
 #include "utils/resowner.h"
 #include "utils/snapmgr.h"
 
@@ -148,6 +150,25 @@ plans_are_guarded(void)
 	return !is_exempt() && ActiveSnapshotSet() && database_has_guards();
 }
 
+/*
+ * For when the members have changed since the snapshot. If that commit's invalidation arrived while
+ * PostgreSQL was listing a table's partitions, it has cached the old list, and no further
+ * invalidation is to come. Later plans would lack a partition, and yet get the new tag.
+ */
+static void
+forget_partition_lists(const PlannedStmt *plan)
+{
+	ListCell *each;
+
+	foreach (each, plan->rtable)
+	{
+		const RangeTblEntry *entry = lfirst(each);
+
+		if (entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_PARTITIONED_TABLE)
+			RelationCacheInvalidateEntry(entry->relid);
+	}
+}
+
 static void
 tag_plan(PlannedStmt *plan, Oid relation)
 {
@@ -158,6 +179,8 @@ tag_plan(PlannedStmt *plan, Oid relation)
 	/* Such a plan is made again when the transaction's xmin has changed. */
 	plan->transientPlan |= !is_newest;
 	has_outdated_plan |= !is_newest;
+	if (!is_newest)
+		forget_partition_lists(plan);
 	if (!TransactionIdIsValid(members))
 		return;
 	tag = makeNode(PlanInvalItem);
@@ -208,6 +231,9 @@ check_plan(const PlannedStmt *plan, const RangeTblEntry *entry)
 	bool is_newest;
 	TransactionId members = members_in_snapshot(entry->relid, &is_newest);
 
+	/* The executor lists partitions too, to prune them. */
+	if (!is_newest)
+		forget_partition_lists(plan);
 	if (members != tag_of(plan, entry->relid))
 	{
 		ResetPlanCache();

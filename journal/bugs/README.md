@@ -197,6 +197,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [`tidemark_cutoff.create()` confirmed a cut-off that lacked a table](the-source-confirmed-a-cutoff-that-lacked-a-table.md) |
 | Wrong answer | [A plan missed a partition that its snapshot saw, and showed half of a commit](a-plan-missed-a-partition-that-its-snapshot-saw.md) |
+| Wrong answer | [A session cached an old list of partitions](a-session-cached-an-old-list-of-partitions.md) |
 | Wrong answer | [A `STRICT` overload skipped its guard](a-strict-overload-skipped-its-guard.md) |
 | Wrong answer | [A `promote` that failed gave the source back beside a promoted site](source-was-given-back-beside-a-promoted-site.md) |
 | Wrong answer | [A `promote` that failed gave the source back beside a promoted site that was away](source-is-given-back-beside-a-promoted-site-that-is-away.md) |

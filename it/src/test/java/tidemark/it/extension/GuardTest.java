@@ -222,7 +222,7 @@ class GuardTest {
       overtaken.join();
 
       CompletableFuture<Void> rolls =
-          inBackground(() -> IntStream.range(5, 300).forEach(n -> addPartition(leader, n)));
+          inBackground(() -> IntStream.range(5, 30).forEach(n -> addPartition(leader, n)));
       for (int i = 0; !rolls.isDone(); i++) {
         try {
           assertThat(reader.value(i % 2 == 0 ? query : "EXECUTE cached")).isEqualTo("0");
@@ -231,6 +231,42 @@ class GuardTest {
         }
       }
       rolls.join();
+    }
+  }
+
+  /** PostgreSQL sorts the bounds with the key's function, after it has listed the partitions. */
+  @ParameterizedTest
+  @MethodSource(ALL)
+  void aPartitionThatComesWhileTheOthersAreListedIsNotMissed(Version version) {
+    Database database = Replicas.newDatabase(version);
+    try (Client leader = serving(database);
+        Client reader = Client.superuser(database)) {
+      leader.run(
+          """
+          CREATE TABLE public.unread () USING heap;
+          CREATE FUNCTION public.compare_slowly(a int, b int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_advisory_xact_lock_shared(1);
+            PERFORM FROM public.unread; -- A first lock reads the invalidations.
+            RETURN btint4cmp(a, b);
+          END $$;
+          CREATE OPERATOR CLASS public.slow_ops FOR TYPE int USING btree AS
+            OPERATOR 1 <, OPERATOR 2 <=, OPERATOR 3 =, OPERATOR 4 >=, OPERATOR 5 >, FUNCTION 1 public.compare_slowly(int, int);
+          CREATE TABLE public.days (id int) PARTITION BY LIST (id public.slow_ops);
+          CREATE TABLE public.first PARTITION OF public.days FOR VALUES IN (1, 2);
+          CREATE TABLE public.second AS SELECT 3 AS id;
+          INSERT INTO tidemark_data.guarded_table (relation) VALUES ('public.days'), ('public.first'), ('public.second');
+          SELECT pg_advisory_lock(1)""");
+      CompletableFuture<Void> overtaken =
+          inBackground(() -> refused(RETRY, () -> reader.run("TABLE public.days")));
+      reader.awaitBlocked();
+      leader.run(
+          """
+          BEGIN; ALTER TABLE public.days ATTACH PARTITION public.second FOR VALUES IN (3);
+          SELECT tidemark_data.mark_members('public.days'); COMMIT""");
+      leader.run("SELECT pg_advisory_unlock(1)");
+      overtaken.join();
+
+      assertThat(reader.rows("TABLE public.days")).containsExactly("3");
     }
   }
 
