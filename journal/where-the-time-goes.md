@@ -117,6 +117,62 @@ Nothing was within twice its limit but the drain of a sharded backlog, and the d
 | A takeover spends 2.7 to 5.4 s starting the decoder, and a returning node costs more than its loss | A spare that follows the WAL |
 | A sharded start waits for 89% of the time | Visit all servers at once |
 
+## 2. `c4704f45`: real tables, before any tuning of the whole
+The same kind of machine, versions and load, with default settings. Each cell lists three runs, and in the second the standby went first. **Only the first was quiet:** in the lag phases the host withheld 0.1, 4.4 and 2.6 cores.
+No read was wrong in any run, and all rows were equal at every end. One read was refused in the first, by Tidemark and by the standby alike.
+
+```sh
+B='./tidemark bench --source postgres --source-network namespace --catch-up 90 --workload core --warm-up 8'
+$B --layout tables --where --seconds 30 --phases lag,drain,queued --backlog 1000000 --peers physical
+$B --layout tables --seconds 36 --phases lag --batch 5000000 --peers none
+$B --layout versions --seconds 30 --phases lag --peers none
+```
+
+| `core` | Real tables | Standby, in the same run | `versions`, in turn with them, never quiet | Limit; goal |
+|---|--:|--:|--:|--:|
+| Lag p50, ms | 25, 65, 47 | 3.2, 3.3, 3.7 | 63, 48, 33 | 8; 10 |
+| p99, ms | 311, 583, 479 | 16, 31, 19 | 1,068, 1,016, 949 | 35; 50 |
+| The median second's p99, ms | 48, 113, 87 | 11, 13, 16 | 111, 96, 66 | |
+| Worst, ms | 463, 738, 607 | 108, 96, 87 | 1,249, 1,260, 1,219 | |
+| Seconds above 1 s | 0, 0, 0 | 0, 0, 0 | 0.5, 0.4, 0.2 | |
+| p99 of the source's own commits, ms | 31, 229, 121 | 18, 20, 20 | 143, 82, 311 | |
+| The replica's cores, with the checker's reads | 3.5, 3.5, 3.6 | 1.4 | 8.4, 8.1, 8.4 | 3.5 |
+| Drain of 4.8 million rows, s | 14.6, 14.0, 15.9 | 17.0, 17.2, 17.6 | | 4 |
+| Of that, starting | 4.2, 4.5, 4.2 | 0 | | 0 |
+| Times the standby's rate | 1.17, 1.23, 1.10 | | | 3 |
+| From the queues, thousand rows a second | 486, 492, 474 | 313, 236, 210 | | 1,200; 1,100 |
+| Beside the batch: worst lag, s | **8.9, 15.4,** 0.76 | Not run | | 1 |
+
+The limits are counted as in the first table. The batch's runs were not quiet either. In its two bad runs the p99 was 537 and 393 ms while it was open, and the source's own commits had a p99 of 1.1 and 1.2 s.
+So most of that lag is Tidemark's, and probably came at the batch's commit. **It was not traced.** One suspect is that its early writes were restarted, and then left for the commit.
+
+| One commit's age, p50 / p99, ms | Captured | Queued | Published |
+|---|--:|--:|--:|
+| The quiet run | 3.8 / 12 | 6.7 / 19 | 23 / 127 |
+| The other two | 7.6 / 25; 5.8 / 19 | 17 / 47; 12 / 40 | 51 / 296; 38 / 216 |
+
+| Seconds until half / 90% / the last channel had finished, in the quiet run | Captured and queued | Applied | Long tail |
+|---|--:|--:|---|
+| Drain | 9.6 / 9.6 / 9.6 | 14.7 / 14.7 / 14.7 | None: all channels commit together |
+| From the queues | | 10.0 / 10.0 / 10.0 | None |
+
+| The quiet run, in cores | Computing | Kernel | Sending | On disk | Idle | Disk | Of 25 writers: running | Waiting for a job | For `WALInsert` | For a page | Tidemark's busiest thread |
+|---|--:|--:|--:|--:|--:|---|--:|--:|--:|--:|--:|
+| At the load | 14.6 | 3.0 | 1.0 | 0.5 | 11.5 | 143 MB/s, busy 62% | 2.8 | 20.3 | 0.5 | 0.8 | 23% |
+| Drain | 9.9 | 1.8 | 0.2 | 0.1 | 19.2 | 235 MB/s, 18% | 4.9 | 14.9 | 3.0 | 1.3 | 35% |
+| From the queues | 8.2 | 1.4 | 0.1 | 0.0 | 21.4 | 171 MB/s, 11% | 6.4 | 10.2 | 5.1 | 2.1 | 23% |
+
+### What it chooses
+The replica's cores are at their limit. All else is 2.5 to 9 times its limit in the quiet run, and **the machine mostly waits,** so coordination has to change.
+
+| What the table shows | So |
+|---|---|
+| Two runs of three stall beside the batch | Trace that first |
+| Of a commit's 23 ms, 16 pass after the gate, and nearly all of the slowest 1% do | Shorten a batch, whose rows, positions and commit are in series. Then time the batches with DDL, and the job after each |
+| In a backlog 6 of 24 workers run, while 10 wait for a job and 7 for locks. The extension alone does [a million rows a second](dealing-jobs.md) | Hand over the next job while one is written, put several into a commit, and use fewer workers |
+| Capture has the backlog queued 5 s after its start, and apply needs 10 | Capture's rate is no longer the limit. Its start of 4.2 s is as long as the whole drain's limit |
+| The source commits more slowly beside Tidemark than beside the standby, even in the quiet run and with cores idle | Find out with `--source-cores` whether that is the rig |
+
 ## Measuring it in the product
 The scripts sampled the status to get each stage's delay. That gave five samples a second, and counted the call's own time as capture's. The gate now follows one commit of each of capture's reports through the stages (`CommitAges`), and serves the histograms as a metric.
 
