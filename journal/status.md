@@ -66,7 +66,7 @@ The fix for enums alters four built-in functions on a replica of `versions`, whi
 
 **No whole run has passed on this tree.** Since `fcf3d008` only `extension/guard_plan.c`, those two tests and documents have changed. The suite [misses its 30 minutes](suite-time.md): replicators are not yet shared, and few tests use injection points.
 
-[The merge's scenarios](merging-growth.md) ran once each, at the small size on overloaded cores.
+[The merge's scenarios](merging-growth.md) ran once each, at the small size on overloaded cores. The three that failed or missed a goal there, `reshard`, `replan-wide` and `node-added-and-removed`, then kept their promises and goals on six or seven cores of their own.
 
 ## Changed tests
 [The review](an-independent-review-of-the-default-path.md) lists those that became laxer, above all through nodes with two processors and no optimizing compiler. [The suite's entry](suite-time.md#changed-tests) has the changed set-ups.

@@ -15,6 +15,8 @@ Seven such clusters ran side by side for 270 s on busy cores, with `TIDEMARK_LOG
 61 pauses ended with the client unanswered for over 2 s. Each time it had an answer within 5.4 s of the end. In the one case that was read, a member had just begun to follow the node that was paused next.
 It then waits for that leader for up to `initLimit`, which is 15 s, and the third member has no majority without it. That could explain the first six seconds of the failure, but not the rest.
 
+A second attempt, without those logs, put 14 clusters on 12 cores and showed nothing: at a load average of 500, none of them answered within 25 s of its first pause.
+
 ## Suspects
 | | For | Against |
 |---|---|---|
