@@ -72,5 +72,9 @@ The fix for enums alters four built-in functions on a replica of `versions`, whi
 [The review](an-independent-review-of-the-default-path.md) lists those that became laxer, above all through nodes with two processors and no optimizing compiler. [The suite's entry](suite-time.md#changed-tests) has the changed set-ups.
 Nobody else has read the last ones: `HalfCutLinksTest`, `StoppedSourceTest`, `OwnUpkeepTest` and `GuardTest`.
 
+- **Changed for real tables, and not checked by anyone else:** `KillTest` allows one more error, that of a reader's parallel worker which dies with the server. The simulation's `ClosedTables` exempts real tables once their queues have been full. `stall`, `in-step`, `crash` and `batch` prove their faults in other ways there.
 - **Not repeated five times on two cores:** most new tests, except the extension's first 57 and capture's two.
 - **Not seen failing without their change:** `BatchesTest`, `ResyncBeyondTheQueuesTest`, `CommitLimitTest`, `BatchPlannerTest`, `CommitAgesTest`, much of `RealTablesTest`, and the additions to `AlertsTest`, `BenchTest` and `PhysicalDecodingTest`.
+
+## The code
+`extension/rows.c`, `crew.c` and `guard.c`, and `Worker` and `SiteState` in `core`, have passed 600 lines. `guard.c` has two jobs, vouching and the tables' states, and `crew.c` has both the leader's side and the workers'. `Worker` folds for both layouts, behind a flag. None has been split.
