@@ -24,7 +24,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Tidemark patches the internals of these two. Read docs/library-patches.md before you change either. -->
+    <!-- Tidemark patches the internals of these two. Read docs/internals/library-patches.md before you change either. -->
     <bookkeeper.version>4.18.2</bookkeeper.version>
     <zookeeper.version>3.9.5</zookeeper.version>
   </properties>

@@ -1,4 +1,4 @@
-# Alert rules for Tidemark. docs/runbook.md has an entry under each alert's name.
+# Alert rules for Tidemark. docs/operating/runbook.md has an entry under each alert's name.
 # Give each replicator a job of its own, named "tidemark...". All its targets serve the same
 # tidemark_ metrics, so every rule takes the maximum over the job.
 groups:

@@ -77,8 +77,8 @@ All are mended.
 
 | Where | It said |
 |---|---|
-| `docs/changing-nodes.md` | A spare decodes for up to 5 s, on two walsenders. The heir has replaced that |
-| `docs/faults.md`, the README's known issues | Every failover of capture decodes a large transaction again |
+| `docs/operating/changing-nodes.md` | A spare decodes for up to 5 s, on two walsenders. The heir has replaced that |
+| `docs/operating/faults.md`, the README's known issues | Every failover of capture decodes a large transaction again |
 | The README's limits | Sequences, constraints and defaults arrive only at a promotion, in either layout |
 | The README's known issues | 55 more, where there are 54 |
-| `docs/keepers.md` | What findings 1 and 2 break |
+| `docs/operating/keepers.md` | What findings 1 and 2 break |

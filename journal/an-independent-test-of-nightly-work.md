@@ -28,7 +28,7 @@ real tables, and 10 on versions. None gave a wrong row. After a disaster, a doma
 | 2 | **A leak.** A new partition of an excluded parent, loaded by the transaction that made it, sent its rows to the queues and the replica's stage | Fixed by `bc1a269f0`, and run again |
 | 3 | On real tables, a replica user's index that fails on a large reload's rows closes the table and resyncs it, while the site waits. Only the index should be put off | **Open.** `nightly_shapes.py users_objects` shows it |
 
-On versions, `CREATE TABLE`, `INSERT` and `ENABLE ROW LEVEL SECURITY` keep the older window that [the guide to security](../docs/security.md) states.
+On versions, `CREATE TABLE`, `INSERT` and `ENABLE ROW LEVEL SECURITY` keep the older window that [the guide to security](../docs/operating/security.md) states.
 So that layout passes only with `WITHOUT=create_and_load,load_and_key`.
 
 A first search for excluded rows read the servers' files, and was too weak, since values are compressed. The script now looks at the stage.

@@ -1,6 +1,6 @@
 # An independent test of the default layout
 
-It asked whether a site gets the layout that [the table in the manual](../docs/layouts.md#which-one-a-site-gets) gives it. **No site got another.**
+It asked whether a site gets the layout that [the table in the manual](../docs/starting/layouts.md#which-one-a-site-gets) gives it. **No site got another.**
 
 The archive of `31f2b1976` was unpacked outside the checkout, and `tidemark run` ran from it as an ordinary user of the machine. The replicas had PostgreSQL 15 to 18, and loaded the archive's own libraries.
 An ordinary role owned the source's table. After each step a new row had to reach a reader that had only the source's grant, and the layout was told by whether the table was a view.

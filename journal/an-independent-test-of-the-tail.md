@@ -22,7 +22,7 @@ Each read is judged by totals that the same transactions keep. Then full queues 
 |---|---|
 | A planned promotion stalled when the decoder returned to its keeper while the source was closed | [Fixed](reading-from-a-keeper.md#what-went-wrong) |
 | With full queues, a promotion could not name or pass a table that the tail had closed | [Fixed](bugs/a-promotion-could-not-pass-a-table-closed-at-the-last.md). The cause was older than the tail's new code |
-| A rewrite costs a table that has a `regconfig` column, or on 15 a stored generated one | The promotion names it. [The documents](../docs/schema-changes.md#new-rows-from-the-wal) list both. `check` does not |
+| A rewrite costs a table that has a `regconfig` column, or on 15 a stored generated one | The promotion names it. [The documents](../docs/operating/schema-changes.md#new-rows-from-the-wal) list both. `check` does not |
 | The `jsonpath` `(exists($.*)).size()` closes its table | PostgreSQL 18 prints it as a text that it cannot read again, so no decoder could carry it |
 
 ## Not covered

@@ -18,7 +18,7 @@ It shares its disk with the replica, which ran out of WAL files.
 
 The replica writes 235 bytes of WAL for an inserted row and 620 for an updated one, where the source writes 155 and 250. The bench had allowed 300. PostgreSQL fills each further file with zeros and syncs it,
 and the disk's writes did rise by 60 MB/s five seconds before the source slowed down. A standby writes only the source's WAL, so its files sufficed.
-The bench now makes more, and [the manual](../docs/data.md#large-transactions) advises `min_wal_size`. The last line is from another machine of the same kind, so the cause is likely, and not proved.
+The bench now makes more, and [the manual](../docs/reference/data.md#large-transactions) advises `min_wal_size`. The last line is from another machine of the same kind, so the cause is likely, and not proved.
 
 ## Beside a standby
 | Quiet, on `bank`, in one command | Tidemark | A standby |

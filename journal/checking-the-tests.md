@@ -24,7 +24,7 @@ log before the spare copies had reached the change. `ObstaclesTest` had lost its
 | `DemoTest`'s Ctrl-C never arrived | A shell starts a background job with SIGINT ignored, every descendant inherits that, and a JVM then installs no handler | The lab starts its processes through `env --default-signal=INT`, where `env` has that option |
 | Seven tests on small virtual machines: "Address already in use" | Outgoing connections took their ports from 16384-32767 there. `PortBlock` assumed Linux's default range, so `tidemark run` could fail in the same way | `PortBlock` reads the range, and keeps out of it |
 | The scenario `batch/leftovers` on two cores: only two batches were staged at once | The replica was 8 s behind, and a batch is open for 10 s. The test depended on speed | As in the other variants, the batches are kept open if the machine is late, which counts as a missed goal. All three must still be seen staged while one is open |
-| `SchemaChangeTest.indexesComeAndGo` met a closed table | It altered a table just after its `VACUUM FULL`, which [is resynced](../docs/schema-changes.md). Usually an index build in between took over a second | The `VACUUM FULL` comes last |
+| `SchemaChangeTest.indexesComeAndGo` met a closed table | It altered a table just after its `VACUUM FULL`, which [is resynced](../docs/operating/schema-changes.md). Usually an index build in between took over a second | The `VACUUM FULL` comes last |
 | `SchemaChangesUnderLoadTest` found four tables on a copy, not three | We first suspected a copy that was stuck inside a transaction. It was a new table of Tidemark's own, whose name began with `current_` like the storage of users' tables | That table's name |
 
 **Static analysis once passed code that it had not seen.** It is part of compiling, and `./tidemark` compiles without it, so a `mvn verify` after that found nothing to compile.
@@ -77,7 +77,7 @@ Someone who had written none of them read each, and rule 74. Nothing was run. `K
 | `tables-check/commands.py`, `switchover` | It waits for a background index before the first dump | As strict, but that wait has no limit |
 | The same | It leaves out the site's lines with `pg_catalog.lo_` | **Laxer.** The seal rightly changes the privileges of those functions, but any other change to them passes too |
 | The same | `verify --rows` in place of `verify` | **Laxer:** no index is checked after a switchover and its migrations. It should run the full `verify`, and allow only the GiST index's `incomplete`. It has since been made that strict, and passes. It is not in the suite |
-| The promise check, rule 74 | It asks for the late `setval` only if the final LSN is past it | Right: the manual promises only one [before a promoted commit](../docs/promotion.md#sequences). The LSN is read one round trip after the `setval`, so a final LSN within that is promised and not asked. The record does not say when the question was skipped |
+| The promise check, rule 74 | It asks for the late `setval` only if the final LSN is past it | Right: the manual promises only one [before a promoted commit](../docs/operating/promotion.md#sequences). The LSN is read one round trip after the `setval`, so a final LSN within that is promised and not asked. The record does not say when the question was skipped |
 
 ## Two reads of a table that was being dropped
 `SchemaChangesUnderLoadTest` and `ManyPartitionsTest.aDumpRestores…` each failed once, by the same race. A dropped table's storage goes about a second after its commit, and both listed the storage tables and then read them.

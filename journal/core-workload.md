@@ -2,7 +2,7 @@
 
 ## The problem
 Every figure so far came from `bank`, which has three tables. On 512 tables, half its rate gave a p99 of 5 to 29 s, and the bench could not show that.
-Speed work needs a load like a real ledger's, a source that can commit it, and a checker that believes nothing. [Workloads](../docs/workloads.md#core) says what `core` is.
+Speed work needs a load like a real ledger's, a source that can commit it, and a checker that believes nothing. [Workloads](../docs/internals/workloads.md#core) says what `core` is.
 
 ## The starting point
 `./tidemark bench --source postgres --source-network namespace --workload core --peers physical`, at `55061a1e`: PostgreSQL 18, 32 cores,

@@ -4,12 +4,12 @@
 
 Unless stated otherwise, figures are from one virtual machine with 32 cores (AMD EPYC), ext4 with fsync on, Java 25, PostgreSQL
 18, the cluster shape `small`, 40 channels, and skewed keys. In none of these runs did Tidemark give a wrong answer or refuse a
-read. [The bench](../docs/bench.md) says what the figures mean. [Scale](many-machines-figures.md) has results from many machines,
+read. [The bench](../docs/internals/bench.md) says what the figures mean. [Scale](many-machines-figures.md) has results from many machines,
 [a source across a network](many-machines-figures.md#a-postgresql-source-across-a-network) and [how to size a cluster](many-machines-figures.md#sizing-a-cluster).
 
 On this page:
 
-- *The bank's load* is the [workload](../docs/workloads.md) `bank` at 25,000 tx/s, or 120,000 rows/s.
+- *The bank's load* is the [workload](../docs/internals/workloads.md) `bank` at 25,000 tx/s, or 120,000 rows/s.
 - *The generator* is a synthetic source that sends the same replication messages as PostgreSQL.
 - *The checker* is the test client that reads the replica and verifies each answer.
 - *The peers* are PostgreSQL's own alternatives: one subscription, four subscriptions with row filters, and a physical standby.
@@ -217,14 +217,14 @@ a badly disturbed host: in Tidemark's turn the source committed only 21,436 tx/s
 `./tidemark bench --source postgres --phases copy`: the initial sync of 50 million rows, in seconds until they can be read. On
 `00a9759`, Tidemark took 30.8 and **34.8**, and one subscription 80.7 and **82.7**. That commit's bench opened a new connection
 each time it polled the subscription, but not when it polled Tidemark, which flatters Tidemark by an amount that was not measured.
-The tables belong to the superuser; [reading as another owner](../docs/security.md#other-peoples-code) has not been timed.
+The tables belong to the superuser; [reading as another owner](../docs/operating/security.md#other-peoples-code) has not been timed.
 
 [Earlier](resumable-sync.md#speed), as the first run on a fresh virtual machine, Tidemark took 62 s, and was only 1.3
 to 1.5 times as fast. The likely reason is that the host allocates each page of memory when it is first touched. So before
 measuring we run `head -c 24G /dev/zero > /dev/shm/w; rm /dev/shm/w`.
 
 ## Readers
-[200 concurrent readers](../docs/bench.md#the-crowd-and-the-bank-day) at the bank's load from the generator, with skewed keys, on
+[200 concurrent readers](../docs/internals/bench.md#the-crowd-and-the-bank-day) at the bank's load from the generator, with skewed keys, on
 `2fe6e39`; uniform keys were not run. This is another, slower machine of 32 cores: without readers its replica needs about 5 cores
 and not 3.5. No answer was wrong or refused. The first two columns are three runs in turn, the last is **one run**.
 
@@ -264,7 +264,7 @@ they are back to normal, and stay there. The 18.5 s are the batch, the 10.7 s a 
 the accounts, and the 10.2 s the stall of 10 s.
 
 ### Aggregates over shards
-On earlier code, by [fan-out](../docs/cluster.md#adding-up-over-all-shards): 4 million rows under 2,000 tx/s, each shard pinned to one core of a busy machine.
+On earlier code, by [fan-out](../docs/operating/cluster.md#adding-up-over-all-shards): 4 million rows under 2,000 tx/s, each shard pinned to one core of a busy machine.
 Medians of nine in ms, from two runs of [`FanOut.java`](experiments/readers/FanOut.java); the second ran out of time before one shard. All answers equalled the view's.
 
 | Shards | 1 | 2 | 4 | 8 |

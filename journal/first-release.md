@@ -94,7 +94,7 @@ This was the changelog of `c980b8b9`. It compares that commit with `59a5d1f1`, a
 **Now refused, or closed**
 - A virtual column cannot be read through a parent if a partition or child has another expression for it. `verify` reports an `xml` value that has lost its declaration.
 - Sources before 15.13, 16.9 and 17.5, and a `synchronous_standby_names` that matches Tidemark, as `'*'` does.
-- Generated columns that the replica has to compute and [cannot prove](../docs/data.md): users' functions, floats or `bytea` as text, and
+- Generated columns that the replica has to compute and [cannot prove](../docs/reference/data.md): users' functions, floats or `bytea` as text, and
   `to_tsvector('english', ...)` between most major releases.
 - Columns of `regrole`, `aclitem` and `regdatabase`, or of an extension's type that the replica lacks. A multirange of text under another locale.
 - An index is left out on the replica if an ordinary role there controls a function that it calls. A table is closed if such a role owns the schema of
@@ -115,13 +115,13 @@ This was the changelog of `c980b8b9`. It compares that commit with `59a5d1f1`, a
 - Without a superuser, `destroy` does not give back a replica identity `USING INDEX`; it prints the statement.
 
 ## Added
-- [`--decoding physical`](../docs/decoding.md#physical-decoding), a second opinion: capture also decodes the source's physical WAL itself, and
+- [`--decoding physical`](../docs/operating/decoding.md#physical-decoding), a second opinion: capture also decodes the source's physical WAL itself, and
   compares every commit with `pgoutput`'s. `status`, the metrics and a new alert report on it.
 - A table that cannot be replicated is closed (SQLSTATE 40001) while the others go on. `status`, `/readyz`, the metrics and `wait` name it,
-  and a site can be set to [wait instead](../docs/monitoring.md#a-site-that-waits).
+  and a site can be set to [wait instead](../docs/operating/monitoring.md#a-site-that-waits).
 - `include` and `exclude` can be changed while Tidemark runs.
 - `tidemark resync --all` copies every table again in place, also after a lost replication slot.
-- Sources without a true superuser, as [hosted services](../docs/source.md#hosted-services) have them.
+- Sources without a true superuser, as [hosted services](../docs/operating/source.md#hosted-services) have them.
 - PostgreSQL 19.
 - Users' collations are replicated. A type that the replica cannot have is kept as text.
 - `tidemark bench --source-network namespace` puts the source in a network namespace of its own.
@@ -131,9 +131,9 @@ This was the changelog of `c980b8b9`. It compares that commit with `59a5d1f1`, a
 - The release archive no longer reads a `generator://` source. A clone of the repository still does.
 - [Shorter failovers](fault-costs.md#the-failover-goals) for capture, a bookie that returns or has a slow disk, and ZooKeeper. On a source of 16 or newer, run
   `tidemark grants` again: capture now calls `pg_log_standby_snapshot()`.
-- [Schema changes](../docs/schema-changes.md) are judged by the state of the catalogs, and checked again at intervals without the event trigger.
+- [Schema changes](../docs/operating/schema-changes.md) are judged by the state of the catalogs, and checked again at intervals without the event trigger.
   Any `ALTER TABLE` that rewrites a table, `int` to `bigint` too, now copies that table again.
-- After a promotion, heads reach the shards through restricted logins. That needs `CREATEROLE` and a line in `pg_hba.conf` ([promotion.md](../docs/promotion.md)).
+- After a promotion, heads reach the shards through restricted logins. That needs `CREATEROLE` and a line in `pg_hba.conf` ([promotion.md](../docs/operating/promotion.md)).
 - On promoted shards no table inherits any more. The head puts a parent's rows together, with a scan for each descendant and shard.
   It does not change a child's rows through the parent if that would fire other triggers than on the source, and such a parent's rows are changed one by one.
   It refuses `ONLY`. Looking for that costs each plan about 0.04 ms a table, or 0.4 to 0.7 ms if a view, rule, policy or function uses `ONLY` on it.

@@ -137,7 +137,7 @@ Growth, the proofs on separate machines, and the new order of the manual. `core`
 | The linters and `mvn verify` | `849c3927` | Two of 1,441 integration tests failed. `OtherReleasesTest` saw a stop logged as damaged catalogs, which is fixed. In `OneMachineTest.aHeadPassesAReader…` a head with a locked view refused another table for three minutes; **that is not traced,** and had passed in the earlier runs. **`.ci/run` has not passed whole on the final code** |
 | The promotion's 206 tests, and the switchover's kills | `be782c87`, the last other change to the product | Passed |
 | The cases of the open bugs | `42cf142d` | All as expected |
-| [The promise check](../docs/promises.md), overloaded and with doubled limits | `2cc89278` | None of 141,916 ordinary reads was wrong. **Three reads at a cut-off were,** amid a promotion; such readers are now ended. Promises 8, 12, 20, 22, 23, 36 and 43 broke too. It was not repeated after the fixes |
+| [The promise check](../docs/internals/promises.md), overloaded and with doubled limits | `2cc89278` | None of 141,916 ordinary reads was wrong. **Three reads at a cut-off were,** amid a promotion; such readers are now ended. Promises 8, 12, 20, 22, 23, 36 and 43 broke too. It was not repeated after the fixes |
 
 Each new mechanism was attacked once by someone who had not written it. That found wrong answers in carried definitions and at cut-offs, and unsealed sequences in a switchover. The switchover, the handling of failures and
 the collector were **only read.** No fix was attacked in turn.

@@ -1,6 +1,6 @@
 # The first runs on many machines
 
-These figures are from before the first release. [Today's](../docs/sizing.md) replace them.
+These figures are from before the first release. [Today's](../docs/operating/sizing.md) replace them.
 
 Tidemark carries **ten times the bank's load, 250,000 transactions and 1.2 million rows a second, on 99 machines of two cores**,
 with a median lag of 0.12 s. None of 121,837 checked reads in all runs was wrong, and every comparison of all rows found them
@@ -11,11 +11,11 @@ equal to the source's.
 | p99 at most 250 ms at ten times the bank's load | 177, 178 and 190 ms with skewed keys, 186 with uniform ones. On disturbed machines, 390 to 1,977 | Met, **on quiet machines only** |
 | The [failure goals](fault-costs.md) at that peak | Met for a head, the gate and capture. A bookie and a copy took just over 0.5 s, a ZooKeeper server 2.4 s; a reader went 5.2 s without an answer | **Partly** |
 | 70% of linear throughput from 10 to 100 machines | 77% | Met, in one run |
-| No process does work for every channel in every tick | The gate uses 0.9 cores for 50 machines and 1.1 for 99 | Met, by [longer report intervals](../docs/sizing.md#rounds) |
+| No process does work for every channel in every tick | The gate uses 0.9 cores for 50 machines and 1.1 for 99 | Met, by [longer report intervals](../docs/operating/sizing.md#rounds) |
 | 1,000 channels within twice the lag of 40 | p99 83 to 164 ms against 106 to 131 | Met |
 | Aggregates faster with more shards | 4 to 5 times as fast on 10 shards as on one; no faster on 30 | Up to 10 shards |
 
-All of that is from the generator, a [synthetic source](../docs/workloads.md): PostgreSQL cannot send this much.
+All of that is from the generator, a [synthetic source](../docs/internals/workloads.md): PostgreSQL cannot send this much.
 [The scripts, the commands and each run's figures](experiments/scale) are in the journal, as are
 [the bottlenecks](many-machines.md). *Disturbed* machines are virtual machines from which their host withheld processor
 time.
@@ -115,7 +115,7 @@ Over 10 million accounts, with no other load, around `c1c4ee6`: the median of th
 
 | Shards | 1 | 3 | 10 | 30 |
 |---|---|---|---|---|
-| A sum, by [`fan_out()`](../docs/cluster.md) | 1,092 | 490 | 246 | 404 |
+| A sum, by [`fan_out()`](../docs/operating/cluster.md) | 1,092 | 490 | 246 | 404 |
 | Sums of 100 groups, by `fan_out()` | 1,862 | 787 | 349 | 421 |
 | A sum, by plain SQL (one run) | 1,043 | 6,862 | 7,152 | 6,428 |
 

@@ -24,4 +24,4 @@ cover it, but some sites create roles all day. So the comparison searches the ro
 **`regconfig` and `regdictionary` keep their types,** although a value that names a user's own configuration then closes its table. As text they would open
 that table, but `to_tsvector(language, body)` takes no text as its first argument. Queries, indexes and generated columns that use it with a built-in configuration work now, and would fail.
 
-[data.md](../docs/data.md#values-that-name-an-object) lists what can still be stale.
+[data.md](../docs/reference/data.md#values-that-name-an-object) lists what can still be stale.

@@ -59,4 +59,4 @@ That added `jsonpath`, `tsquery`, snapshots, `oidvector`, `int2vector`, `regconf
 The two alias types need `pg_ts_config` and `pg_ts_dict` to be followed, and the key words of each release. `regclass` would need all names anew after each temporary table.
 
 ## Left to the walsender
-Of the types that are replicated by default, those of `isn`, whose hyphens follow a table of a thousand ranges, and PostGIS's `raster`. Of those that [have to be accepted](../docs/data.md#values), all but `xml` and `tsquery`.
+Of the types that are replicated by default, those of `isn`, whose hyphens follow a table of a thousand ranges, and PostGIS's `raster`. Of those that [have to be accepted](../docs/reference/data.md#values), all but `xml` and `tsquery`.

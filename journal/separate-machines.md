@@ -12,7 +12,7 @@ time. So these questions need separate machines:
 2. If that holds: how few machines of two cores now carry ten times the bank from the generator? [It took 99](many-machines.md), and the goal is 50.
    The same run should tell what `core` needs.
 
-[The sizing page](../docs/sizing.md) has the answers. These are the runs before it, all of `bank` at 25,000 transactions a second.
+[The sizing page](../docs/operating/sizing.md) has the answers. These are the runs before it, all of `bank` at 25,000 transactions a second.
 
 ## What the first runs found
 

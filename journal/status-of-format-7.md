@@ -22,7 +22,7 @@ What came after `47c6d030` has not been in the bench: the slot's copy, the owner
 5. **Stops after plain use or one fault, for which nothing was built:** a read on a frozen copy (it ends after 30 s on 18, and hangs on 15), four of `plain-role`, the lock table of a parent's readers (`check` only warns), a row that fills its page, and the lowest `interval`. Nor for six of the seven that harm the source.
 
 ## Remains of fixes, with no open entry or case
-- Seen once in [the last promise check](../docs/promises.md#results), and not traced: 42501 for a short-lived table, a status that understated the lag for a moment, and a needless resync.
+- Seen once in [the last promise check](../docs/internals/promises.md#results), and not traced: 42501 for a short-lived table, a status that understated the lag for a moment, and a needless resync.
 - After `REASSIGN OWNED`, a role that owned only views and routines keeps them for some seconds. A job that drops inactive slots still takes that of a Tidemark that is stopped or restarting.
 - Leads of the last tests: `destroy` after a switchover leaves a role's setting; from 18 to 15 and back, partitions' `NOT NULL` constraints get other names; an altered dictionary also refuses `jsonb @@`. By reading, `raiseUnwaited` may open a site past another shard's quarantined table after a lost data directory.
 - The entries of fixed bugs list gaps that were found by reading: a wait beside a source that reverts with its memory; two in the guard of replaced routines; a definer's routine in a promotion with `plain-role`; a snapshot from between the installation and the slot.
@@ -44,7 +44,7 @@ Of the ten promises that its last check broke, 21 and 82 were tried here, 12, 22
 | All tests, on a busy machine | `e6a2e3af` | Five causes of failures. Four came from fixes: a grant that a list lacked, two tests with one table, a trigger that sent its plan to the client, and a refusal that could not be accepted. The fifth was a race in `OpeningTest` |
 | `.ci/run` | `cbff57b8` | Two tests failed through races of their own. In `UnnotedCommitTest`, each try's note held up the next try; that repeats when forced. `LostCopyOrHeadTest` locked the gate's row under `REPEATABLE READ`. Only tests have changed since |
 | A record of a cluster, checked independently | `06bcb290` | 35,302 reads on 16 and 18, under half-cut and delayed links, full, old and empty disks, and a restored source. None was wrong. No time was judged |
-| [The promise check](../docs/promises.md), on idle cores with its own limits | `84a9757d` | 71,420 reads under 81 faults, none wrong. It broke six promises. An author of fixes started it; its rules are an independent test's |
+| [The promise check](../docs/internals/promises.md), on idle cores with its own limits | `84a9757d` | 71,420 reads under 81 faults, none wrong. It broke six promises. An author of fixes started it; its rules are an independent test's |
 | [The same](promise-checks.md), run independently on four cores | `47c6d030` | 52,901 reads under 72 faults, none wrong. It broke 13 promises about errors, times and the status. Three causes are fixed |
 | Interleaved large transactions, savepoints and DDL, checked independently | `47c6d030` | 7,184 answers under 143 faults, with both decoders. None was wrong |
 | `RandomSwitchoverTest`, about 30 seeds on 15 and on 18, and two between them | Up to `a9a7d64e` | Seven bugs, now fixed |

@@ -66,7 +66,7 @@ If a script fails beside the others, the rest run one by one, so a race cannot c
 | An AOT cache, which needs Java 25 | 3.9 | 317 |
 
 None is made by default. An archive fits one build of Java, so it cannot be shipped, and a useful one comes only from a run against two databases. The bench could make one, but would then measure what users do not get.
-[Operators can](../docs/deploying.md).
+[Operators can](../docs/operating/deploying.md).
 
 | Tried for a restart or a drain | Result |
 |---|---|

@@ -1,7 +1,7 @@
 # Where the time goes
 
 One table after each big change, the latest last. Each has the main job beside its limit and beside a physical standby, and says what it chose as the next step.
-[`bench --where`](../docs/bench.md#where-the-time-goes) prints the figures for one machine. The first table was taken by scripts that sampled the same things.
+[`bench --where`](../docs/internals/bench.md#where-the-time-goes) prints the figures for one machine. The first table was taken by scripts that sampled the same things.
 
 ## 1. `04c07c65`: views over row versions
 

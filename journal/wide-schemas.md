@@ -1,7 +1,7 @@
 # Wide schemas
 
 6,000 tables of 40 columns ran out of memory at each start, 5,000 partitions took 468 s to become readable, and 16,000 tables that were left out took 2.6 cores of the source.
-The aim was that 20,000 tables sync in two minutes, restart in 10 s and keep the usual lag. [The manual](../docs/wide-schemas.md) has the limits.
+The aim was that 20,000 tables sync in two minutes, restart in 10 s and keep the usual lag. [The manual](../docs/operating/wide-schemas.md) has the limits.
 
 Unless they say otherwise, figures are single runs on a busy machine, on real tables, from PostgreSQL 18 with its default table of locks. Trust the counts and ratios.
 `pg_stat_statements` with `track = all`, sorted by blocks for each call, and the tuples read by each index, found nearly everything. A profile of Java found three things.
@@ -58,7 +58,7 @@ Readings of the sequences and the definitions, and the replica's survey of its o
 
 ## Where the time goes
 
-On a quiet machine of 32 cores, one run each. [The manual](../docs/wide-schemas.md#figures) has the lags.
+On a quiet machine of 32 cores, one run each. [The manual](../docs/operating/wide-schemas.md#figures) has the lags.
 
 | First start, s | 20,000 tables | 5,000 partitions | 16 shards of `core`, on the same machine |
 |---|--:|--:|--:|

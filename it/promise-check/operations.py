@@ -200,7 +200,7 @@ class Operations:
     # Plain roles.
 
     def grant(self):
-        """What docs/security.md asks of an administrator: before the first start, and before `verify` reads new tables."""
+        """What docs/operating/security.md asks of an administrator: before the first start, and before `verify` reads new tables."""
         def run():
             with contextlib.suppress(SqlError):  # It can meet the writers' DDL.
                 return self.sql("source", f"{script['output']}; select 1", 60)

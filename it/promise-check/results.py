@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""results.py FOLDER...: judges several passes again, and prints the tables for docs/promises.md, by pass and by promise, and each kind of finding."""
+"""results.py FOLDER...: judges several passes again, and prints the tables for docs/internals/promises.md, by pass and by promise, and each kind of finding."""
 import collections
 import multiprocessing
 import re

@@ -21,7 +21,7 @@ CONDITIONS = """
     create operator pg_temp.=== (function = pg_temp.known, leftarg = bigint, rightarg = bigint);
     set local role reader"""
 
-# As docs/monitoring.md lists them.
+# As docs/operating/monitoring.md lists them.
 STATUS_FIELDS = {
     "": "state summary consistent_lsn gate_lsn lag_ms lag_bytes waiting_for closed_is_known closed throttled copying warnings concerns capture",
     "channels": "channel tables watermark_lsn resolved_lsn lag_ms queued_bytes node problem", "source": "lsn read_lsn retained_bytes limit_bytes problem refused",

@@ -11,7 +11,7 @@ With Tidemark stopped, the status also gave a lag of minus one day.
 
 **Fix.** It also goes up to the commit that is recorded in ZooKeeper, from which a check can start too (`ReleaseLimit`). `tidemark.status` gives no age to a commit in the future.
 
-Such a commit hides no restore: the [notes on the source](../../docs/source.md#notes-on-the-source) do not go by time. It did [suspend a skew in time](a-commit-from-the-future-suspends-a-skew-in-time.md).
+Such a commit hides no restore: the [notes on the source](../../docs/operating/source.md#notes-on-the-source) do not go by time. It did [suspend a skew in time](a-commit-from-the-future-suspends-a-skew-in-time.md).
 
 **Cost.** None.
 

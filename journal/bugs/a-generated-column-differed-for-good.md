@@ -17,7 +17,7 @@ whose generated columns name a configuration. The stemmers' sources are the same
 U+20000 on 15 to 19: in the locale `C` all five agree, and in `C.UTF-8` only 16 and 17. The list goes by major releases, so a result that a
 minor release corrects is not covered.
 
-**Cost.** More tables are closed; [data.md](../../docs/data.md#generated-columns-that-the-replica-computes) has the list. The likeliest is
+**Cost.** More tables are closed; [data.md](../../docs/reference/data.md#generated-columns-that-the-replica-computes) has the list. The likeliest is
 `to_tsvector` between two major releases. In the catalog, a generated column has `basis` in place of `locale` and `functions`.
 
 **Test.** `GeneratedColumnsTest`

@@ -4,7 +4,7 @@ Open. Wrong answer.
 
 **Found by.** The work on [changed types](a-changed-type-changes-a-cutoffs-answers.md), of which this is the remainder.
 
-**How it shows.** The source adds an attribute to a composite type. At an earlier cut-off, `SELECT json_populate_record(NULL::pair, '{}')` has it. A domain's dropped check [is guarded](a-domain-had-lost-its-check-at-a-cutoff.md), but not on a head. [The functions that give an enum's labels are guarded](enum-functions-gave-todays-labels-at-a-cutoff.md), but not `pg_enum`, nor with `plain-role`. By reading, so it is for [all else that only the tables refuse](../../docs/cutoffs.md#changed-definitions), such as a replaced aggregate, if the session has [confirmed the cut-off](a-query-of-no-table-ran-a-new-aggregate-at-a-cutoff.md) before the change, and for a replaced type that no column uses.
+**How it shows.** The source adds an attribute to a composite type. At an earlier cut-off, `SELECT json_populate_record(NULL::pair, '{}')` has it. A domain's dropped check [is guarded](a-domain-had-lost-its-check-at-a-cutoff.md), but not on a head. [The functions that give an enum's labels are guarded](enum-functions-gave-todays-labels-at-a-cutoff.md), but not `pg_enum`, nor with `plain-role`. By reading, so it is for [all else that only the tables refuse](../../docs/reading/cutoffs.md#changed-definitions), such as a replaced aggregate, if the session has [confirmed the cut-off](a-query-of-no-table-ran-a-new-aggregate-at-a-cutoff.md) before the change, and for a replaced type that no column uses.
 Beside a table, a changed type shows to the reader's own dynamic SQL that puts a name together, and a new label to `enum_last` in an older snapshot of the present.
 
 **Cause.** The replica has only today's types, and no guard can go into any but a domain. The statement runs none of Tidemark's code.

@@ -9,7 +9,7 @@ Fixed. Wrong answer.
 **Cause.** PostgreSQL 18 computes the expression of the table that the query names. The parent's view, and the portions that `fan_out` reads, computed each member's.
 
 **Fix.** The catalog has a parent's expressions. Where a member's is another, the parent's view raises 0A000 for that column of that member's rows, and `fan_out` reads that view.
-The parent's expression is not computed: only a table with rows is [proven](../../docs/data.md#generated-columns-that-the-replica-computes) to give the source's result.
+The parent's expression is not computed: only a table with rows is [proven](../../docs/reference/data.md#generated-columns-that-the-replica-computes) to give the source's result.
 
 **Cost.** That column cannot be read through the parent, also by `SELECT *`, until the expressions agree. The other columns and the members can. That is [a known issue](queries-that-need-a-table-are-refused.md).
 `verify` lists the parent as not checked and exits with 1, and `fan_out` of it computes on the head. The catalog's format and the layout changed.

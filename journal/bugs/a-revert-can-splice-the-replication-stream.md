@@ -28,6 +28,6 @@ A new walsender has the same cost. Only thought about: a walsender stands still 
 
 Counters such as `pg_stat_replication_slots.total_bytes` depend only on lengths. TLS does not help, since each record is sealed with its number and not with the records before it.
 
-**How to avoid it.** Allow [the physical decoder](../../docs/decoding.md), or turn `track_commit_timestamp` on. Otherwise restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
+**How to avoid it.** Allow [the physical decoder](../../docs/operating/decoding.md), or turn `track_commit_timestamp` on. Otherwise restart PostgreSQL before a reverted machine takes writes, or run `tidemark verify` afterwards.
 
 **Test.** `revert_splices_the_replication_stream` in [it/known-issues](../../it/known-issues), expected to fail. Its proxy delivers the bytes of the second run. It reverts no machine.

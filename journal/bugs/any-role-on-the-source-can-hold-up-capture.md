@@ -5,7 +5,7 @@ Fixed. Stall.
 **Found by.** Developers or testers of this round's fixes; which of them was not recorded.
 
 **How it showed.** No table moved, while other writers on the source went on.
-A role kept a read of [the note](../../docs/source.md#notes-on-the-source) `read_limit` open, and ran `CREATE RULE` on it in a second session.
+A role kept a read of [the note](../../docs/operating/source.md#notes-on-the-source) `read_limit` open, and ran `CREATE RULE` on it in a second session.
 
 **Cause.** `CREATE RULE` asks for its lock before it checks the owner, and capture's `setval` queues behind it. The notes [have to be readable](notes-made-an-owners-dump-fail.md).
 

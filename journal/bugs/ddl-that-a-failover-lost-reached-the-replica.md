@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** An independent test of clients under faults, with the prepared failover of `docs/source.md`.
+**Found by.** An independent test of clients under faults, with the prepared failover of `docs/operating/source.md`.
 
 **How it showed.** The primary lost its standby, committed a `GRANT` and a new view, and died. The stream rightly held that commit back. When the new primary's WAL passed its LSN, the replica made the grant and the view all the same.
 

@@ -1,6 +1,6 @@
 # Some DDL that fires no event trigger is still missed for a while
 
-Open. Wrong answer. It concerns the commits that a walsender decodes, which by default are few unless the source [does not allow the physical decoder](../../docs/decoding.md).
+Open. Wrong answer. It concerns the commits that a walsender decodes, which by default are few unless the source [does not allow the physical decoder](../../docs/operating/decoding.md).
 
 **Found by.** Known before this round.
 
@@ -22,7 +22,7 @@ Definitions that change without a trigger, as by `REASSIGN OWNED`, are in a prom
 **What was tried.** Capture [holds every commit until it has looked](ddl-without-a-trigger-shows-half-a-transaction.md), [uses the traces that are left](unreported-ddl-was-hidden-by-what-followed.md),
 and [does not let a later report hide a rewrite, a key or a table](a-later-report-hid-unreported-ddl.md), [nor a second rewrite the first](a-reported-rewrite-hid-an-unreported-one.md). A source that has the triggers off by default is refused. For the rest `pgoutput` sends nothing, and no snapshot
 of that time is left. Only the physical WAL has it. [Its decoder closes such tables at the very commit](../wal-catalogs.md#unreported-ddl), which ends the
-case above while it is at work, also in the backlog of the initial sync, a restart or a failover. It is not at work after it has given up, for DDL in the moment after the slot is made, or for a backlog on a node that [has no stored catalogs](../../docs/wal-catalogs.md#after-a-restart).
+case above while it is at work, also in the backlog of the initial sync, a restart or a failover. It is not at work after it has given up, for DDL in the moment after the slot is made, or for a backlog on a node that [has no stored catalogs](../../docs/internals/wal-catalogs.md#after-a-restart).
 Nor does it mend the 42703 of a closed table's new column, or the cases of lost queues. [The options](../unreported-ddl.md) has what was not built.
 
 Counting the catalog rows that can no longer be seen was [built](../experiments/attempts/ddl-that-the-look-at-the-catalogs-misses.patch), and not kept. The slot keeps them from being vacuumed, and the statistics count each index entry that a scan returns.

@@ -6,7 +6,7 @@ Fixed. Harm to the source.
 
 **How it showed.** `pg_dump` of the source by its owner ended with "permission denied for schema tidemark_...".
 
-**Cause.** It reads every sequence, and the [notes](../../docs/source.md#notes-on-the-source) were in Tidemark's private schema.
+**Cause.** It reads every sequence, and the [notes](../../docs/operating/source.md#notes-on-the-source) were in Tidemark's private schema.
 
 **Fix.** They have a schema of their own, which every role may read. The private one stays closed, since whoever may use it can lock the
 signing secret. A reader of the notes keeps them from being dropped, so the drop has a lock timeout: `destroy` tries again, and a new sync

@@ -4,7 +4,7 @@ Fixed. Wrong answer.
 
 **Found by.** The review of the code at the start of this round.
 
-**How it showed.** With the replica's role as `docs/security.md` has it, a `REPEATABLE READ` transaction that spanned a rebuild of its
+**How it showed.** With the replica's role as `docs/operating/security.md` has it, a `REPEATABLE READ` transaction that spanned a rebuild of its
 server found every table empty, at its old consistent LSN.
 
 **Cause.** `Installation.beginSync` relied on terminating the sessions that had a snapshot. Without `pg_read_all_stats`,

@@ -8,7 +8,7 @@ Fixed. Status.
 
 **Cause.** The pause was kept only in ZooKeeper.
 
-**Fix.** New queues take the pause over from the [notes on the source](../../docs/source.md#notes-on-the-source).
+**Fix.** New queues take the pause over from the [notes on the source](../../docs/operating/source.md#notes-on-the-source).
 
 **Cost.** None. The status counts the pause from when the new queues were made.
 

@@ -7,7 +7,7 @@ Fixed. Lost data.
 **How it showed.** `pause` exited with 0 while the source was down. The data directory was lost before the source was back, and the replica moved on without a `resume`. The state that the operator held was gone.
 The same held for a second pause at the very LSN of one that had ended.
 
-**Cause.** Only its [note on the source](../../docs/source.md#notes-on-the-source) carried a pause over to new queues.
+**Cause.** Only its [note on the source](../../docs/operating/source.md#notes-on-the-source) carried a pause over to new queues.
 
 **Fix.** A pause that the source cannot note is stored on the copies (`PauseOnCopies`), and `pause` fails if none takes it. New queues take it over, and so does a gate whose data directory is from before it; capture reads nothing until then. `resume` erases it. A record that any copy has passed does not count.
 

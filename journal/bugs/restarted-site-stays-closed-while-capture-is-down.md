@@ -8,7 +8,7 @@ Open. Stall.
 
 **Cause.** Only capture can give a new gate a bound on what was published.
 
-**What was tried.** The [source's limit on reading](../../docs/source.md#notes-on-the-source) is a bound that a gate could fetch itself, but it lies ahead of the queues, so
+**What was tried.** The [source's limit on reading](../../docs/operating/source.md#notes-on-the-source) is a bound that a gate could fetch itself, but it lies ahead of the queues, so
 no site reaches it without capture. With replicated queues the gate could fence and read their ends, as capture does; that was not built.
 
 **How to avoid it.** Start capture.

@@ -9,7 +9,7 @@ the setting of its time, and the slot had not moved on. The replica then opened 
 
 **Cause.** The record of since when the site has waited was only on the disks that went back.
 
-**Fix.** Where the queues can go back, a gate first raises one of the [notes on the source](../../docs/source.md#notes-on-the-source) when a site ceases to wait, and so do new queues.
+**Fix.** Where the queues can go back, a gate first raises one of the [notes on the source](../../docs/operating/source.md#notes-on-the-source) when a site ceases to wait, and so do new queues.
 The record counts only once the source has shown that it is not older than that (`UnwaitedRecord`).
 
 **Cost.** There, no gate starts after such a change until the source answers. Its log says so. The record has a new field.

@@ -10,7 +10,7 @@ rebuilt copy were skipped, and a slot that was advanced by hand hid any restore.
 
 **Cause.** [The check](restored-source-committed-below-the-consistent-lsn.md) went by commit times, and read only from the slot on.
 
-**Fix.** Capture passes on nothing beyond a limit that it has first written to the source ([notes on the source](../../docs/source.md#notes-on-the-source), `ReadLimit`). A restored source has
+**Fix.** Capture passes on nothing beyond a limit that it has first written to the source ([notes on the source](../../docs/operating/source.md#notes-on-the-source), `ReadLimit`). A restored source has
 an old limit, whatever its clock and slot say. The limit lies a few seconds of WAL ahead. Within that, a new commit is now judged by the time that capture would have given it, which is
 always later than the replica's last. [The rest was closed later](short-restore-with-the-same-commit-times-goes-unnoticed.md).
 

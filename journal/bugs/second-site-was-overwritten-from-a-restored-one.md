@@ -11,7 +11,7 @@ rebuilt the second site from the first. The refusal then lapsed with its only wi
 
 **Fix.** Before a whole copy is emptied:
 - If it has earlier queues, capture must have accepted the source for the present ones.
-- It must hold nothing that the source has lost. Whenever capture accepts a new run of the source's server, it records the source's [notes](../../docs/source.md#notes-on-the-source) as it found them, with its attempt's number
+- It must hold nothing that the source has lost. Whenever capture accepts a new run of the source's server, it records the source's [notes](../../docs/operating/source.md#notes-on-the-source) as it found them, with its attempt's number
   (`Admissions`). A channel's cursor names the last attempt that fed it, so the first later record says how far that channel may have got. This needs no WAL, and holds for a resync that Tidemark starts by itself too.
 
 Apply makes the second check too. The test showed why: restored queues fitted the cursors of the channels that had lost nothing, and those took the new history's rows.

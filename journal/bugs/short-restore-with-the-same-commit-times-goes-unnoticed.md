@@ -9,7 +9,7 @@ lost one did, and the clock gave it the same microsecond. The replica followed, 
 
 **Cause.** The source's limit on reading lies that far ahead of capture. Within it, commits were known only by their LSNs and times.
 
-**Fix.** A second [note](../../docs/source.md#notes-on-the-source), `commit_limit`, has no margin: it is an LSN that the WAL had reached before the note was written. Capture holds each commit
+**Fix.** A second [note](../../docs/operating/source.md#notes-on-the-source), `commit_limit`, has no margin: it is an LSN that the WAL had reached before the note was written. Capture holds each commit
 for a look at the catalogs anyway, and now raises the note first (`CatalogWatch`). An image that lacks a commit which was passed on therefore has a note below it, and a new connection
 compares the two (`PostgresWal`). WAL without commits needs no such note, so an idle source is not written to. A digest of the rows was not needed.
 

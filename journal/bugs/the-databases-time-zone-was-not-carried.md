@@ -6,7 +6,7 @@ Fixed. Wrong answer.
 
 **Cause.** Nothing read the source's settings before a promotion, which only listed them.
 
-**Fix.** The gate reads [those that change answers](../../docs/data.md#settings) every three seconds, from the database or else the server, and gives them to each copy and head
+**Fix.** The gate reads [those that change answers](../../docs/reference/data.md#settings) every three seconds, from the database or else the server, and gives them to each copy and head
 by `ALTER DATABASE`. `ALTER DATABASE` fires no event trigger and concerns only later sessions, so a change needs no LSN.
 
 **What was tried.** `pg_settings` alone is not enough: the JDBC driver sends a time zone at login, which hides the server's, and it has no option against that.

@@ -5,7 +5,7 @@ Open. Stop.
 **Found by.** An independent test of the decoders, on PostgreSQL 16.
 
 **How it showed.** A row had `'-9223372036854775808 us'`. The replica rejected it, and the resync's row too, so the site waited.
-A test of the core found the same with a `circle` of negative radius, and an infinite `interval` from 18 to 16. [The manual](../../docs/data.md#values) lists all that are known.
+A test of the core found the same with a `circle` of negative radius, and an infinite `interval` from 18 to 16. [The manual](../../docs/reference/data.md#values) lists all that are known.
 
 **Cause.** Every value travels as its output text, and PostgreSQL cannot read the `-2562047788:00:54.775808` that it prints.
 

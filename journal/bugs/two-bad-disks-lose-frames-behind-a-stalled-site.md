@@ -9,7 +9,7 @@ and the third was down when the frames were written. The site stood still until 
 
 **Cause.** Every copy of those frames was gone, and so was their WAL. Capture could not tell that from a slot that someone else has moved, which is left to the operator.
 
-**Fix.** Before capture gives up WAL that a copy has yet to apply, it writes that LSN to the [note](../../docs/source.md#notes-on-the-source) `released`. If the slot is then found beyond
+**Fix.** Before capture gives up WAL that a copy has yet to apply, it writes that LSN to the [note](../../docs/operating/source.md#notes-on-the-source) `released`. If the slot is then found beyond
 the queues and within that note, all tables are copied again, as by `resync --all`: only once the source has passed its checks, with the published state kept until the new one is whole, and
 not during a pause. The same holds if all data directories are removed.
 

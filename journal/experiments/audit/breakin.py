@@ -1,6 +1,6 @@
 """breakin.py KIT FOLDER PORT plain|super|shards [PART...]: attacks an installation of its own. It prints what failed, and a count.
 
-plain: "run" with the unprivileged roles of docs/security.md. super: "run" with superusers. shards: three nodes with TLS, two heads, two shards.
+plain: "run" with the unprivileged roles of docs/operating/security.md. super: "run" with superusers. shards: three nodes with TLS, two heads, two shards.
 """
 import traceback
 import rig

@@ -1,4 +1,4 @@
-"""What the reader of docs/security.md can try on the replica."""
+"""What the reader of docs/operating/security.md can try on the replica."""
 import re
 import rig
 from rig import *

@@ -1,7 +1,7 @@
 # Findings of the fuzzer that were not traced at once
 
 From `./tidemark fuzz --seed 3130000 --postgres V15,V16,V17,V18,V19` with `TIDEMARK_LAB_DECODING=physical`, on `d2027c55`. None seems to have to do
-with the decoder. Each file has its round's steps; see [fuzzing.md](../../../docs/fuzzing.md).
+with the decoder. Each file has its round's steps; see [fuzzing.md](../../../docs/internals/fuzzing.md).
 
 | Seed | Finding | The bug that fits it, now fixed and with a test |
 |---|---|---|

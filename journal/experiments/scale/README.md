@@ -1,6 +1,6 @@
 # A cluster on separate machines
 
-The rig behind [the sizing page](../../../docs/sizing.md). It is not part of the build. Each machine needs root, Java, Python 3 and a user
+The rig behind [the sizing page](../../../docs/operating/sizing.md). It is not part of the build. Each machine needs root, Java, Python 3 and a user
 `postgres`, and the machines must know each other's names.
 
 | File | What it does |

@@ -5,7 +5,8 @@ import java.util.Map;
 /**
  * The releases of PostgreSQL that Tidemark's tests have been run against. Minor releases have added
  * blocks to heap records and changed the header of composite values, so with {@code decoding =
- * "auto"} a newer one has to pass a trial first. {@code docs/testing.md} says how to add one.
+ * "auto"} a newer one has to pass a trial first. {@code docs/internals/testing.md} says how to add
+ * one.
  */
 public final class CheckedReleases {
   private static final Map<Integer, Integer> NEWEST_MINOR =

@@ -10,7 +10,8 @@ import tidemark.core.Problem;
  * The formats of everything that one process writes and another, perhaps of another release, reads.
  *
  * <p>A release reads every stored format since the first release, and writes only its own. Messages
- * are not stored, so nodes of different formats refuse each other. See {@code docs/upgrading.md}.
+ * are not stored, so nodes of different formats refuse each other. See {@code
+ * docs/operating/upgrading.md}.
  */
 public enum VersionedFormat {
   /**
@@ -66,7 +67,7 @@ public enum VersionedFormat {
                     : newer
                         ? "Use that release: an upgrade cannot be undone."
                         : "Destroy it with the build that made it, and sync again.")
-                + " See docs/upgrading.md."));
+                + " See docs/operating/upgrading.md."));
   }
 
   /** The range of versions that this release can read. */

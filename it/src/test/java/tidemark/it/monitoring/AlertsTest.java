@@ -101,11 +101,11 @@ class AlertsTest {
   @Test
   void everyAlertAndMetricIsDocumented() throws IOException {
     assertThat(
-            Files.readString(Path.of("..", "docs", "runbook.md"))
+            Files.readString(Path.of("..", "docs", "operating", "runbook.md"))
                 .lines()
                 .filter(line -> line.startsWith("## Tidemark")))
         .containsExactlyElementsOf(Prometheus.alerts().stream().map(name -> "## " + name).toList());
-    String guide = Files.readString(Path.of("..", "docs", "monitoring.md"));
+    String guide = Files.readString(Path.of("..", "docs", "operating", "monitoring.md"));
     assertThat(MetricDefinition.values()).allMatch(metric -> guide.contains("`" + metric + "`"));
   }
 

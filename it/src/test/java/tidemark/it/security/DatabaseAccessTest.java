@@ -42,7 +42,9 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.DelegatedInstall;
 
-/** The roles of {@code docs/security.md}, on a server that asks them for TLS and SCRAM. */
+/**
+ * The roles of {@code docs/operating/security.md}, on a server that asks them for TLS and SCRAM.
+ */
 @StartsEarly
 class DatabaseAccessTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -319,7 +321,7 @@ class DatabaseAccessTest {
   private static void runDocumented(int block, Database database) throws IOException {
     String script =
         Pattern.compile("(?s)```sql\n(.*?)\n```")
-            .matcher(Files.readString(Launcher.PROJECT.resolve("docs/security.md")))
+            .matcher(Files.readString(Launcher.PROJECT.resolve("docs/operating/security.md")))
             .results()
             .toList()
             .get(block)

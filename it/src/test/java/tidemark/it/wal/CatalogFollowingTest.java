@@ -140,7 +140,7 @@ class CatalogFollowingTest {
     assertThat(comparison.assertSameAsPgOutput()).isOne();
   }
 
-  /** The folder is PostgreSQL's {@code src/test/regress}; see {@code docs/testing.md}. */
+  /** The folder is PostgreSQL's {@code src/test/regress}; see {@code docs/internals/testing.md}. */
   @Test
   @EnabledIfSystemProperty(named = "wal.regress", matches = ".+")
   void theRegressionScriptsAreDecodedAsByPgOutput() throws Exception {

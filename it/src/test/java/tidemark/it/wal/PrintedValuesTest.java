@@ -203,7 +203,7 @@ class PrintedValuesTest {
     }
   }
 
-  /** The servers that the build fetches have neither; see {@code docs/testing.md}. */
+  /** The servers that the build fetches have neither; see {@code docs/internals/testing.md}. */
   @Test
   @EnabledIfSystemProperty(named = "values.extensions", matches = "true")
   void vectorsAndGeometries() throws Exception {

@@ -39,7 +39,7 @@ class WalDecoderTest {
   private static final String BATCH =
       "INSERT INTO bulk SELECT i, repeat('x', 1000) FROM generate_series(1, 5000) i";
 
-  /** The servers that the build fetches have no lz4; see {@code docs/testing.md}. */
+  /** The servers that the build fetches have no lz4; see {@code docs/internals/testing.md}. */
   private static final String COMPRESSION = System.getProperty("wal.compression", "pglz");
 
   private static final Map<Postgres.Version, Postgres> SERVERS = new TreeMap<>();

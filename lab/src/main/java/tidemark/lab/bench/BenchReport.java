@@ -10,8 +10,8 @@ import tidemark.lab.checker.LagReport;
 import tidemark.node.base.config.Layout;
 
 /**
- * The bench's output, field for field as {@code --json} prints it; {@code docs/bench.md} says what
- * each means.
+ * The bench's output, field for field as {@code --json} prints it; {@code docs/internals/bench.md}
+ * says what each means.
  *
  * @param violations Tidemark's alone: some peers are expected to show torn reads
  * @param results by replicator, Tidemark first

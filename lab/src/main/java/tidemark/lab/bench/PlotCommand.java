@@ -59,7 +59,7 @@ public final class PlotCommand implements Callable<Integer> {
     }
     if (runs.isEmpty()) {
       throw new ConfigException(
-          "no run has the figure " + figure, "", "docs/bench.md lists the figures.");
+          "no run has the figure " + figure, "", "docs/internals/bench.md lists the figures.");
     }
     System.out.print(new BarChart(title, runs, logarithmic).svg());
     return 0;

@@ -80,7 +80,7 @@ sealed interface FuzzStep {
       throw new ConfigException(
           "cannot read a line of the statement log",
           line,
-          "Write \"SESSION: SQL\" or \"! ACTION ARGUMENT\", as docs/fuzzing.md describes.");
+          "Write \"SESSION: SQL\" or \"! ACTION ARGUMENT\", as docs/internals/fuzzing.md describes.");
     }
     return Optional.of(
         parts.group(1) != null

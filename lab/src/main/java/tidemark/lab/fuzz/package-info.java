@@ -7,6 +7,6 @@
  * for each other's locks, but only one commits at a time. After each commit {@link
  * tidemark.lab.fuzz.SourceHistory} records what the source shows, which is what the reads of {@link
  * tidemark.lab.fuzz.ReplicaReader} must equal. {@link tidemark.lab.fuzz.InterferenceCheck} looks
- * for harm to the source. {@code docs/fuzzing.md} lists what counts as a finding.
+ * for harm to the source. {@code docs/internals/fuzzing.md} lists what counts as a finding.
  */
 package tidemark.lab.fuzz;

@@ -32,7 +32,7 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalFingerprint;
 import tidemark.node.io.source.WalPositionProbe;
 
-/** A node's side of {@code docs/generator-protocol.md}. */
+/** A node's side of {@code docs/internals/generator-protocol.md}. */
 public final class GeneratorClient implements Source {
   private static final int SILENCE_MILLIS = 10_000;
   private static final int MAX_BLOCK_BYTES = 1 << 28;

@@ -27,7 +27,10 @@ import tidemark.core.routing.RoutingPlan;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
 
-/** Serves a workload's log as {@code docs/generator-protocol.md} says, a thread per connection. */
+/**
+ * Serves a workload's log as {@code docs/internals/generator-protocol.md} says, a thread per
+ * connection.
+ */
 public final class GeneratorServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GeneratorServer.class);
   private static final int COPY_BLOCK_BYTES = 128 << 10;

@@ -9,9 +9,10 @@
  * a stalled consumer costs nothing, and the only things on disk are one such checkpoint, the
  * released LSN and the {@code Timeline} of when the load was switched on and off.
  *
- * <p>{@link tidemark.lab.generator.GeneratorServer} speaks {@code docs/generator-protocol.md}.
- * {@link tidemark.lab.generator.GeneratorSource} is the lab's end: it computes the same log for
- * itself, so lag and the right answers are known also while the generator's process is paused or
- * dead. The data at an LSN comes from playing the log into a {@code DataModel}.
+ * <p>{@link tidemark.lab.generator.GeneratorServer} speaks {@code
+ * docs/internals/generator-protocol.md}. {@link tidemark.lab.generator.GeneratorSource} is the
+ * lab's end: it computes the same log for itself, so lag and the right answers are known also while
+ * the generator's process is paused or dead. The data at an LSN comes from playing the log into a
+ * {@code DataModel}.
  */
 package tidemark.lab.generator;

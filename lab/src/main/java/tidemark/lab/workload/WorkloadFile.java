@@ -26,7 +26,8 @@ final class WorkloadFile {
   private WorkloadFile() {}
 
   static Workload parse(String origin, String toml) {
-    WorkloadValues file = new WorkloadValues(TomlSection.parse(origin, toml, "docs/workloads.md"));
+    WorkloadValues file =
+        new WorkloadValues(TomlSection.parse(origin, toml, "docs/internals/workloads.md"));
     List<TableSpec> tables = tables(file);
     Workload workload =
         new Workload(

@@ -1,4 +1,4 @@
--- Each table and parent of the source, and what docs/data.md promises of it. It locks none of them.
+-- Each table and parent of the source, and what docs/reference/data.md promises of it. It locks none of them.
 -- The setting fuzz.exclude has the patterns of "exclude", separated by blanks.
 WITH RECURSIVE relation AS (
   SELECT c.oid, format('%I.%I', n.nspname, c.relname) AS name,

@@ -1,5 +1,5 @@
 /**
  * The BookKeeper and ZooKeeper that run inside a node, with every patch to their internals. {@code
- * docs/library-patches.md} lists each patch with its test and its bug report.
+ * docs/internals/library-patches.md} lists each patch with its test and its bug report.
  */
 package tidemark.node.embedded;

@@ -62,7 +62,7 @@ record UpgradeClearance(Config config, NodeConfig self) {
               "node %s runs another release of Tidemark, so nothing is upgraded yet"
                   .formatted(peer.name()),
               e.problems().get(0).detail(),
-              "Restart all nodes with the same release. See docs/upgrading.md.");
+              "Restart all nodes with the same release. See docs/operating/upgrading.md.");
         } catch (IOException e) {
           // It is down, or of this release.
         }

@@ -15,8 +15,8 @@ import tidemark.node.io.source.WalPositionProbe;
 
 /**
  * The answer to {@code tidemark status}, from which the page, the metrics and the SQL views are all
- * made. It is written as JSON, so absent values are null. {@code docs/monitoring.md} explains each
- * field.
+ * made. It is written as JSON, so absent values are null. {@code docs/operating/monitoring.md}
+ * explains each field.
  *
  * @param lagMs of the first site, which the LSNs, {@code waitingFor} and the channels describe too
  * @param closed null while no table of that site is closed

@@ -13,12 +13,13 @@ import org.junit.jupiter.api.Test;
 
 /** A patch can still compile against another version, and yet no longer be called, or be wrong. */
 class PatchedVersionsTest {
-  private static final Path LIST = Path.of("../docs/library-patches.md");
+  private static final Path LIST = Path.of("../docs/internals/library-patches.md");
 
   @Test
   void theLibrariesAreTheVersionsThatThePatchesWereCheckedAgainst() {
     assertThat(Stream.of(BookieImpl.class, QuorumPeer.class).map(PatchedVersionsTest::jarOf))
-        .as("before you change a version here, follow the steps in docs/library-patches.md")
+        .as(
+            "before you change a version here, follow the steps in docs/internals/library-patches.md")
         .containsExactly("bookkeeper-server-4.18.2.jar", "zookeeper-3.9.5.jar");
   }
 

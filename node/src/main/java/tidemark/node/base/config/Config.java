@@ -12,7 +12,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.gate.MaxSkew;
 
 /**
- * All settings of one replicator. {@code docs/reference.md} explains each.
+ * All settings of one replicator. {@code docs/reference/settings.md} explains each.
  *
  * @param channels empty unless the operator set it; the first start then uses 40
  * @param captures the number of capture partitions, which divide the channels among them; each has

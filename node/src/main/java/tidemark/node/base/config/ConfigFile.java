@@ -54,7 +54,9 @@ public final class ConfigFile {
 
   private ConfigFile(Optional<Path> file) {
     String name = file.map(Path::toString).orElse("the command line");
-    root = TomlSection.parse(name, file.map(ConfigFile::text).orElse(""), "docs/reference.md");
+    root =
+        TomlSection.parse(
+            name, file.map(ConfigFile::text).orElse(""), "docs/reference/settings.md");
     folder = file.map(path -> path.toAbsolutePath().getParent()).orElse(Path.of(""));
   }
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** How a site stores the source's rows. See {@code docs/layouts.md}. */
+/** How a site stores the source's rows. See {@code docs/starting/layouts.md}. */
 public enum Layout {
   /** Real tables, which Tidemark's extension writes. The site is one server. */
   TABLES,

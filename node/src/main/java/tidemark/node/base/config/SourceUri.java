@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 
 /** Where the WAL comes from. {@code toString} never shows a password. */
 public sealed interface SourceUri permits DatabaseUri, SourceUri.Generator {
-  /** A generator of synthetic WAL; see {@code docs/generator-protocol.md}. */
+  /** A generator of synthetic WAL; see {@code docs/internals/generator-protocol.md}. */
   record Generator(String host, int port) implements SourceUri {
     @Override
     public String toString() {

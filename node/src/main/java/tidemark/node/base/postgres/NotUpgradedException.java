@@ -9,7 +9,7 @@ import tidemark.core.Problem;
  */
 public final class NotUpgradedException extends SQLException {
   public static final String HINT =
-      "Start this release's \"tidemark run\", or all nodes, which upgrade it. See docs/upgrading.md.";
+      "Start this release's \"tidemark run\", or all nodes, which upgrade it. See docs/operating/upgrading.md.";
 
   private static final Object MONITOR = new Object();
   private static long sightings;

@@ -9,6 +9,6 @@
  *
  * <p>Until a connection has authenticated, it counts against a {@link
  * tidemark.node.base.security.HandshakeLimiter}, which bounds the resources that unauthenticated
- * clients can use. {@code docs/security.md} describes this for operators.
+ * clients can use. {@code docs/operating/security.md} describes this for operators.
  */
 package tidemark.node.base.security;

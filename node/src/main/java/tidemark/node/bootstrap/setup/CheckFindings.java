@@ -318,7 +318,7 @@ public record CheckFindings(
             new Problem(
                 "the replica is from an older release of Tidemark",
                 "This release upgrades it when it starts, and the older one then refuses it.",
-                "See docs/upgrading.md."));
+                "See docs/operating/upgrading.md."));
         Setup.on(first)
             .flatMap(older -> SourceUpgradeCheck.obstacle(config, older.slot()))
             .ifPresent(errors::add);

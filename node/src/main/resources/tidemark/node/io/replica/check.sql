@@ -18,7 +18,7 @@ FROM (
       (NOT current_setting('is_superuser')::bool AND pg_has_role('pg_write_all_data', 'USAGE'),
        format('user %I has the rights of pg_write_all_data on the replica', current_user),
        'Its views could not refuse SELECT ... FOR SHARE, which would skip rows.',
-       'Give Tidemark a role that only owns the database; see docs/security.md.'),
+       'Give Tidemark a role that only owns the database; see docs/operating/security.md.'),
       (NOT current_setting('track_counts')::bool, 'the replica has track_counts turned off',
        'Autovacuum needs it, and without that the tables grow until the disk is full.',
        'Run: ALTER SYSTEM RESET track_counts; SELECT pg_reload_conf();'),

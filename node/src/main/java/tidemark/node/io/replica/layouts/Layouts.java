@@ -68,7 +68,7 @@ public final class Layouts {
                 copy.layout()),
         "A database keeps the layout that it was filled in.",
         ("Write layout = \"%s\" for this site. To go over to the other layout, add a site with"
-                + " it on a new database, and then retire this one; see docs/layouts.md.")
+                + " it on a new database, and then retire this one; see docs/starting/layouts.md.")
             .formatted(stored));
   }
 

@@ -30,7 +30,7 @@ FROM (
      ARRAY(
        SELECT c.oid::regclass::text FROM ({selected}) chosen JOIN pg_class c USING (oid)
        WHERE json_array_length({read_limits}) > 0 ORDER BY 1),
-     'The same holds for their parents, partitions and children. See "Row security and column grants" in docs/security.md.'),
+     'The same holds for their parents, partitions and children. See "Row security and column grants" in docs/operating/security.md.'),
     ('materialized views are not carried to the replica, nor are the views that read them',
      ARRAY(
        SELECT oid::regclass::text FROM pg_class
