@@ -72,3 +72,37 @@ out the tables had 22 in 2,131 look-ups, at 500 transactions a second. `CoreLedg
 ## What went wrong
 `--batch` with `--cluster run` had two causes. The file names no nodes, so the bench asked nobody for the status. Once it read them from the data directory it still got no answer,
 since `run` has certificates of its own.
+
+## The workload in detail
+
+| Tables | Rows in a transaction | How they are written |
+|---|---|---|
+| `journal` | 1 | Inserts. A partition for each day |
+| `postings` | 0.5 | Two inserts in every fourth transaction, which is a transfer. A partition for each day |
+| `accounts` | 0.5 | The two updates of a transfer, among a million rows |
+| `audit_log` | 0.25 | A trigger inserts each new row of `customers_N` as `jsonb`. A partition for each day |
+| The side tables, all the rest | 2.55 | Of every ten: four `positions_N` and one `customers_N` get updates, three `events_N` inserts, one `holds_N` deletes and inserts, and one `mandates_N` updates of its primary key |
+
+| | |
+|---|---|
+| Widths | A side table has 6 to 18 columns, and one in 31 over 40: `numeric`, `timestamptz`, `uuid`, `jsonb`, an enum, arrays, `varchar`, and text with NULLs. Together they begin with 1.3 million rows, whatever their number |
+| Indexes | Ten side tables in 13 have one or two beside the key, and six of those a unique one. In two, every update changes an indexed column |
+| TOAST | In one side table of 11, one row of 31 has 4 kB that updates leave unchanged |
+| Hot tables | Zipf's law with an exponent of 1: of 500, the hottest side table gets 11% of their changes. Every 3 s, a *shift*, the coldest becomes the hottest |
+| Hot keys | Rank = keys × u³, as in `bank`. With each shift a cold key becomes the hottest |
+| Large transactions | One in n^1.5 has n or more changes of side tables, up to 1,000. Those beyond the eighth go to one table |
+| Days | A day is 30 s of load, counted in transactions, so a backlog has its days too. At midnight each daily table gains a partition and drops its oldest, which leaves yesterday, today and tomorrow |
+| Migrations | One at each noon, in turn: add a column with a default, create an index, drop that column, lengthen a `varchar`, add an enum label. None rewrites a table |
+| `--batch ROWS` | Half are inserts into `statements`, and half updates of `accounts`: dormant ones, and last the 10,000 that transfers use most. Locked any earlier, those would stop the source's own transfers |
+
+**The checker** compares 100 reads a second with the exact rows at their LSN, most of them aimed at transactions that are just arriving. Others go to every table in
+turn, for up to 20,000 ids at a time. No read is long, since a schema change waits for the readers of its table. At the end every row of
+every table is compared with the source. Until then it does not look at columns that migrations add, or at the audit log's `jsonb`.
+
+**The generator** has the same tables, indexes, weights, shifts and sizes of transactions, and differs in this:
+- It has no DDL. The daily tables are plain and only grow, and nothing migrates.
+- Keys do not change, an update sends a long value again, nothing is NULL, and the enum is text.
+- The audit log and the transfers only have their share of the rows, and its `jsonb` is small. `holds_N` deletes its oldest row.
+- The batch updates `statements` in place of dormant accounts.
+
+On 32 cores, `core` at its usual rate costs a PostgreSQL source about 10 cores. For four times that rate, use the generator.

@@ -1,6 +1,6 @@
 # The first runs on many machines
 
-These figures are from before the first release. [Today's](../docs/operating/sizing.md) replace them.
+These figures are of the layout `versions`, from before the first release. [The bank's cluster](the-banks-cluster.md) has real tables on separate machines.
 
 Tidemark carries **ten times the bank's load, 250,000 transactions and 1.2 million rows a second, on 99 machines of two cores**,
 with a median lag of 0.12 s. None of 121,837 checked reads in all runs was wrong, and every comparison of all rows found them
@@ -137,6 +137,12 @@ changes and a thread that traced it; one run, and 0 of 41,265 reads wrong. The c
 |---|---|---|---|---|
 | Lag p50 / p99 / worst, ms | 37 / 89 / 125 | 31 / 90 / 123 | 77 / 190 / 214 | The source committed only 23,571 |
 | The source's own commits, p99, which lag includes | 47 | 60 | 69 | 1,655 |
+
+## Rounds
+
+The gate tells the workers how far they may apply at most once in each **report interval**. The interval is 0.3 ms for each copy
+and each apply node beyond the first two, so 35 ms here. Capture flushes frames no more often than that. A larger cluster
+therefore has more lag, instead of a busier gate.
 
 ## Sizing a cluster
 

@@ -10,7 +10,7 @@ The replica stood still with "no queue node returns entry 0 of ledger N", or wit
 **Cause.** The bookie's index forgot a deleted ledger only after the next checkpoint, so it pointed into a file that was gone. The bookie answered with an I/O error,
 and only a denial makes capture replace the queues.
 
-**Fix.** The bookie removes deleted ledgers from its index before it removes an entry log ([B17](../../docs/internals/library-patches.md#b17)). If that write fails, as on a full disk, the log still goes, since only that makes room.
+**Fix.** The bookie removes deleted ledgers from its index before it removes an entry log ([B17](../bugs-in-the-libraries.md#b17)). If that write fails, as on a full disk, the log still goes, since only that makes room.
 
 **Cost.** The garbage collector makes a synced write that a checkpoint made before.
 

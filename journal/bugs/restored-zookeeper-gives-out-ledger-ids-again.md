@@ -11,6 +11,6 @@ on. After the next crash, capture stopped for good: "The queue's last frame is n
 
 **Fix.** Each client counts its ids from a random number (`RandomLedgerIds`). With `[existing]` servers, whose ids others share, nothing changes.
 
-**Cost.** One more [patch to BookKeeper](../../docs/internals/library-patches.md#b15). A queue's end takes six bytes more in a message.
+**Cost.** One more [patch to BookKeeper](../bugs-in-the-libraries.md#b15). A queue's end takes six bytes more in a message.
 
 **Test.** `QueueWriterTest.aZooKeeperThatHasGoneBackGivesNoLedgerTheEntriesOfAnother`.

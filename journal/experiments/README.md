@@ -15,7 +15,7 @@ all channels apply as one batch.
 [`large-parts`](large-parts/Trial.java) came later. It asks how fast one server can take a batch's rows; its figures are in
 [Large parts](../large-parts.md), and those of `Records.java` and `watch.sh` in [Log records](../log-records.md).
 [`revisions`](revisions/Measure.java) times [schema changes](../schema-changes.md) and [a resync](../resync.md).
-[`scale`](scale/README.md) starts a cluster on many machines, for [the figures on scale](../../docs/internals/scale.md).
+[`scale`](scale/README.md) starts a cluster on many machines, for [the figures on scale](../many-machines-figures.md).
 [`machines`](machines/rig.py) runs [the bank's cluster](../the-banks-cluster.md) on separate machines.
 [`audit`](audit/README.md) is the recorder of [the faults on separate machines](../fault-costs.md).
 [`fault-test`](fault-test/README.md) is its successor, which checks [the promises](../../docs/internals/promises.md) on a changing schema.
