@@ -127,6 +127,33 @@ class ImportRulesTest {
         .check(ALL);
   }
 
+  /** Whoever works on one layout need not read the other. */
+  @Test
+  void neitherLayoutKnowsTheOther() {
+    forbid("tidemark..versions..", "tidemark..tables..");
+    forbid("tidemark..tables..", "tidemark..versions..");
+  }
+
+  @Test
+  void whatTheLayoutsShareKnowsNeither() {
+    for (String layout : List.of("tidemark..tables..", "tidemark..versions..")) {
+      forbid(layout, "tidemark.core.apply", "tidemark.core.controller");
+      for (String shared : List.of("ddl", "follow", "quarantine", "reader", "site", "storage")) {
+        forbid(layout, "tidemark.node.io.replica." + shared);
+      }
+    }
+  }
+
+  private static void forbid(String imported, String... importers) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(importers)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(imported)
+        .check(ALL);
+  }
+
   /** A placement policy is the one thing that BookKeeper means its users to extend. */
   @Test
   void onlyEmbeddedPatchesBookKeeperOrZooKeeper() {

@@ -73,10 +73,11 @@ class StoredJsonTest {
       Map.ofEntries(
           Map.entry("copy: definitions.snapshot", "core.ddl.TransactionSnapshot"),
           Map.entry("copy: definitions.body", "node.io.definitions.Definitions$Body"),
-          Map.entry("copy: cutoff.schema", "node.io.replica.collect.SchemaAtLsn"),
+          Map.entry("copy: cutoff.schema", "node.io.replica.ddl.SchemaAtLsn"),
           Map.entry("copy: sequences.body", "node.io.sequence.SequenceWatch$Values"),
           Map.entry("copy: a missed stretch", "core.apply.MissedStretch"),
-          Map.entry("copy: a former view's comment", "node.io.replica.view.FormerViews$Origin"),
+          Map.entry(
+              "copy: a former view's comment", "node.io.replica.versions.view.FormerViews$Origin"),
           Map.entry("copy: switchover", "node.io.replica.SwitchoverRecord"),
           Map.entry("folder: direction.json", "node.base.config.Direction"),
           Map.entry("folder: kept-wal/keeper.json", "core.keeper.Keeper$Stored"),

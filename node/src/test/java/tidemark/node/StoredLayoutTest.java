@@ -17,9 +17,9 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.migration.SqlStatements;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.Installation;
-import tidemark.node.io.replica.head.HeadLayout;
-import tidemark.node.io.replica.layout.TableLayout;
-import tidemark.node.io.replica.view.ShardView;
+import tidemark.node.io.replica.versions.head.HeadLayout;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.view.ShardView;
 import tidemark.node.io.source.objects.SourceObjects;
 import tidemark.node.role.DataDir;
 

@@ -12,6 +12,7 @@ import tidemark.core.apply.AwaitedRow;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.BatchLimit;
 import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.FrameCache;
 import tidemark.core.apply.MovedRowWait;
 import tidemark.core.apply.PendingChange;
 import tidemark.core.apply.StagedChanges;
@@ -31,13 +32,12 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.quarantine.TableFailureException;
-import tidemark.core.schedule.FrameCache;
-import tidemark.core.schedule.ScheduledChannel;
-import tidemark.core.schedule.Scheduler;
-import tidemark.core.schedule.TentativeBatch;
-import tidemark.core.schedule.Turn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
+import tidemark.core.versions.schedule.ScheduledChannel;
+import tidemark.core.versions.schedule.Scheduler;
+import tidemark.core.versions.schedule.TentativeBatch;
+import tidemark.core.versions.schedule.Turn;
 
 /** Carries out the turns of a {@link Scheduler} on one copy, as {@code ApplyConnection} does. */
 final class ApplyAssignment extends Node implements ApplyNode.Running {

@@ -12,7 +12,6 @@ import tidemark.core.apply.Batch;
 import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.StoredTags;
 import tidemark.core.controller.QueueCursors;
-import tidemark.core.cutoff.KeptLsns;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
@@ -22,6 +21,7 @@ import tidemark.core.replan.CopyStanding;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.tables.Job;
+import tidemark.core.versions.cutoff.KeptLsns;
 
 /**
  * One copy of a shard, or a site's only server, after {@code install.sql} and {@code publish.sql}.

@@ -3,12 +3,12 @@ package tidemark.core.simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tidemark.core.cutoff.Cutoff;
-import tidemark.core.cutoff.CutoffPolicy;
-import tidemark.core.cutoff.KeptLsns;
-import tidemark.core.cutoff.Naming;
 import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
+import tidemark.core.versions.cutoff.Cutoff;
+import tidemark.core.versions.cutoff.CutoffPolicy;
+import tidemark.core.versions.cutoff.KeptLsns;
+import tidemark.core.versions.cutoff.Naming;
 
 /** A copy's cut-offs, as {@code CutoffTable} and {@code CutoffKeeper}. */
 final class CutoffTable {

@@ -2,8 +2,8 @@ package tidemark.core.simulation;
 
 import java.util.Map;
 import java.util.TreeMap;
-import tidemark.core.cutoff.Cutoff;
 import tidemark.core.log.Lsn;
+import tidemark.core.versions.cutoff.Cutoff;
 
 /**
  * A copy has exactly the source's cut-offs as of its consistent LSN, but for those from before its

@@ -10,9 +10,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidemark.core.apply.TableRows;
 import tidemark.core.apply.TableWrites;
-import tidemark.core.cutoff.KeptLsns;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.versions.cutoff.KeptLsns;
 
 /** The replica's current and undo tables. */
 final class Rows {

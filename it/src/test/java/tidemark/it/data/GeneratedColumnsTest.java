@@ -23,7 +23,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.layout.GeneratedColumnCheck;
+import tidemark.node.io.replica.storage.GeneratedColumnCheck;
 
 /** The replica computes a generated column only if the result is proven to be the source's. */
 class GeneratedColumnsTest {

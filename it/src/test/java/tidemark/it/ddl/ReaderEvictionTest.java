@@ -13,8 +13,8 @@ import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogDiff;
 import tidemark.node.io.replica.ddl.ReaderEviction;
-import tidemark.node.io.replica.layout.CatalogDiff;
 
 class ReaderEvictionTest {
   @Test

@@ -18,8 +18,8 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.head.HeadLayout;
-import tidemark.node.io.replica.head.HeadSession;
+import tidemark.node.io.replica.versions.head.HeadLayout;
+import tidemark.node.io.replica.versions.head.HeadSession;
 
 /** A head asks one shard for a table that is not split, and would take it for empty on another. */
 class HeadOfAnotherPlanTest {

@@ -13,8 +13,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tidemark.core.cutoff.Cutoff;
 import tidemark.core.log.Lsn;
+import tidemark.core.versions.cutoff.Cutoff;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Pairing;
 import tidemark.it.fixture.Replication;
@@ -25,7 +25,7 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.io.replica.cutoff.CutoffTable;
+import tidemark.node.io.replica.versions.cutoff.CutoffTable;
 
 /** Nothing ends a cut-off unasked. */
 class KeptCutoffsTest {

@@ -37,8 +37,8 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.head.HeadLayout;
-import tidemark.node.io.replica.head.HeadSession;
+import tidemark.node.io.replica.versions.head.HeadLayout;
+import tidemark.node.io.replica.versions.head.HeadSession;
 import tidemark.node.role.gate.publish.PublishSession;
 
 /** Queues that are new, or have gone back in time, know less than the replica's readers. */

@@ -19,7 +19,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Site;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.io.replica.head.ShardPasswords;
+import tidemark.node.io.replica.versions.head.ShardPasswords;
 
 class ChangedPasswordTest {
   @Test

@@ -21,7 +21,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.ReplicaAdvisoryLock;
-import tidemark.node.io.replica.collect.PastSnapshot;
+import tidemark.node.io.replica.PastSnapshot;
 import tidemark.node.io.replica.versions.VersionsLayout;
 
 /** An advisory lock needs no privilege, so a reader's holds nothing up. */

@@ -17,7 +17,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
-import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.versions.head.HeadLayout;
 
 /** A user of the replica gets none of its code run by giving it a name that the source uses. */
 class ReplicaUsersCodeTest {

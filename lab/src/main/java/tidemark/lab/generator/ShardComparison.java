@@ -79,7 +79,7 @@ final class ShardComparison {
       stored =
           stored.replace(
               "public.\"" + table.name() + '"',
-              new tidemark.node.io.replica.layout.TableLayout(table).current());
+              new tidemark.node.io.replica.versions.storage.TableLayout(table).current());
     }
     return stored;
   }

@@ -15,7 +15,8 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
-import tidemark.node.io.replica.view.ReaderSchema;
+import tidemark.node.io.replica.reader.ReaderSchema;
+import tidemark.node.io.replica.versions.cutoff.CutoffTable;
 
 /**
  * The row behind {@code tidemark.status} and the related views, on one server that readers connect
@@ -138,7 +139,8 @@ public final class StatusTable {
     if (!session.hasRelation("tidemark_data." + owner()) || PromotedCheck.isPromoted(session)) {
       return false;
     } else if (!session.hasRelation("tidemark_data.posted_status")) {
-      session.execute("BEGIN; " + ReaderSchema.statusViews(head) + " COMMIT");
+      session.execute(
+          "BEGIN; " + ReaderSchema.statusViews(head) + CutoffTable.installScript(head) + " COMMIT");
     }
     return true;
   }

@@ -75,6 +75,11 @@ public final class Sql {
         owner.getPackageName() + "/" + resource, key -> read(owner, resource));
   }
 
+  /** The resources, one after another. */
+  public static String loadAll(Class<?> owner, String... resources) {
+    return Stream.of(resources).map(each -> load(owner, each)).collect(Collectors.joining());
+  }
+
   private static String read(Class<?> owner, String resource) {
     try (InputStream in = owner.getResourceAsStream(resource)) {
       return new String(in.readAllBytes(), UTF_8);

@@ -35,12 +35,12 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.follow.EarlyGrants;
-import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 import tidemark.node.io.replica.site.SiteLayout;
 import tidemark.node.io.replica.site.TableStorage;
-import tidemark.node.io.replica.view.PlaceholderViews;
+import tidemark.node.io.replica.storage.UnfitIndex;
+import tidemark.node.io.replica.versions.view.PlaceholderViews;
 
 /** Creates and fills a copy's tables, for one attempt. Several threads may use it at once. */
 public final class CopyLoader {
@@ -367,7 +367,7 @@ public final class CopyLoader {
     try {
       pieces().runOnce(table, 1 + nth, settings + script);
     } catch (SQLException e) {
-      SecondaryIndexes.leaveOut(table, definition, e);
+      UnfitIndex.leaveOut(table, definition, e);
     }
   }
 

@@ -10,15 +10,15 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogDiff;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
-import tidemark.node.io.replica.layout.CatalogDiff;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.versions.VersionScripts;
-import tidemark.node.io.replica.view.ReaderViews;
-import tidemark.node.io.replica.view.ShardView;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.view.ReaderViews;
+import tidemark.node.io.replica.versions.view.ShardView;
 
 /**
  * Takes a copy back from an unfinished sync to its {@link FormerState}, for a promotion that has

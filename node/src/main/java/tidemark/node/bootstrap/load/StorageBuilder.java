@@ -19,9 +19,9 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.RetiredObjects;
-import tidemark.node.io.replica.head.ForeignServer;
-import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.site.StorageScripts;
+import tidemark.node.io.replica.versions.head.ForeignServer;
+import tidemark.node.io.replica.versions.head.SchemaMarker;
 
 /**
  * Creates the types, tables and views of a copy that is about to be filled, each in its own

@@ -14,7 +14,6 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
-import tidemark.node.io.replica.view.FreedNames;
 
 /**
  * Creates the source's types on a copy that is filled from scratch. Existing types that still match
@@ -87,7 +86,7 @@ public final class TypeBuilder {
       RetiredObjects.addLabels(kept.get(type.id()).labels(), type, steps);
       return steps.forward();
     }
-    return (type.own() ? FreedNames.yieldingTo(type) + noteUncatalogued(type) : "")
+    return (type.own() ? RetiredObjects.yieldingTo(type) + noteUncatalogued(type) : "")
         + type.statement()
         + ";\n"
         + RetiredObjects.grantingEarly(type);

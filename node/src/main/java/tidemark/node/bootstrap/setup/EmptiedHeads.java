@@ -8,8 +8,8 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.head.HeadInstaller;
-import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.versions.head.HeadInstaller;
+import tidemark.node.io.replica.versions.head.HeadLayout;
 import tidemark.node.io.source.Source;
 
 /**

@@ -17,7 +17,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.versions.head.HeadLayout;
 import tidemark.node.io.source.Source;
 
 /**

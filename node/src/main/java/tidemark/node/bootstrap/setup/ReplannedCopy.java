@@ -16,7 +16,7 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 
 /**
  * A copy's side of a replan. The copy joins the new queues in one transaction, whenever a gate

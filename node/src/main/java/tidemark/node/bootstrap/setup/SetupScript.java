@@ -10,14 +10,14 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.config.Copy;
 import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.CatalogDiff;
 import tidemark.node.io.replica.ddl.ReversibleScript;
-import tidemark.node.io.replica.head.HeadLayout;
-import tidemark.node.io.replica.head.SchemaMarker;
-import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.replica.site.SiteLayout;
 import tidemark.node.io.replica.site.TableStorage;
-import tidemark.node.io.replica.view.ReaderViews;
+import tidemark.node.io.replica.versions.head.HeadLayout;
+import tidemark.node.io.replica.versions.head.SchemaMarker;
+import tidemark.node.io.replica.versions.view.ReaderViews;
 
 /**
  * The statements by which a first start shapes an empty database, as one script for an operator to

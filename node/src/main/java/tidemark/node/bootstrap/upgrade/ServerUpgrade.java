@@ -22,12 +22,12 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.StoredLayout;
-import tidemark.node.io.replica.ddl.CopyRenewal;
+import tidemark.node.io.replica.ddl.CatalogDiff;
 import tidemark.node.io.replica.ddl.ReaderEviction;
-import tidemark.node.io.replica.ddl.Renewal;
-import tidemark.node.io.replica.head.HeadRenewal;
-import tidemark.node.io.replica.layout.CatalogDiff;
-import tidemark.node.io.replica.view.DemotedRole;
+import tidemark.node.io.replica.reader.DemotedRole;
+import tidemark.node.io.replica.versions.ddl.CopyRenewal;
+import tidemark.node.io.replica.versions.ddl.Renewal;
+import tidemark.node.io.replica.versions.head.HeadRenewal;
 
 /**
  * Upgrades one copy or head, and rewrites no row of a replicated table.

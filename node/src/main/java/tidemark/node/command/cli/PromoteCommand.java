@@ -25,7 +25,7 @@ import tidemark.node.command.promote.Promotion;
 import tidemark.node.command.promote.PromotionHooks;
 import tidemark.node.command.promote.PromotionReport;
 import tidemark.node.command.promote.PromotionRequest;
-import tidemark.node.io.replica.cutoff.KeptCutoffs;
+import tidemark.node.io.replica.versions.cutoff.KeptCutoffs;
 import tidemark.node.role.SameReplicatorCheck;
 
 @Command(

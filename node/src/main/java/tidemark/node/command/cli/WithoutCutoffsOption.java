@@ -5,7 +5,7 @@ import java.util.Optional;
 import picocli.CommandLine.Option;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
-import tidemark.node.io.replica.cutoff.KeptCutoffs;
+import tidemark.node.io.replica.versions.cutoff.KeptCutoffs;
 
 /** For a command that ends the cut-offs: the operator has to name them. */
 final class WithoutCutoffsOption {

@@ -19,8 +19,8 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.collect.SchemaAtLsn;
-import tidemark.node.io.replica.cutoff.CutoffTable;
+import tidemark.node.io.replica.ddl.SchemaAtLsn;
+import tidemark.node.io.replica.versions.cutoff.CutoffTable;
 
 /**
  * The tables that one site does not simply show at a cut-off.

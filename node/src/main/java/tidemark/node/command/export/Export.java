@@ -31,10 +31,10 @@ import tidemark.node.command.promote.convert.PromotedTables;
 import tidemark.node.command.promote.sequence.SequencePlanner;
 import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.definitions.ReservedWords;
-import tidemark.node.io.replica.collect.SchemaAtLsn;
-import tidemark.node.io.replica.cutoff.CutoffListing;
+import tidemark.node.io.replica.ddl.SchemaAtLsn;
 import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.versions.cutoff.CutoffListing;
 import tidemark.node.io.sequence.SequenceReading;
 
 /** One export of a site. Its constructor chooses the LSN, and fails before anything is written. */

@@ -15,9 +15,9 @@ import tidemark.node.base.postgres.RestrictedQuery;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.sequence.SequencePlanner;
-import tidemark.node.io.replica.collect.KeptStorage;
-import tidemark.node.io.replica.layout.TableLayout;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.versions.collect.KeptStorage;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 
 /**
  * The rows of a cut-off or a pin: from a reader's session, or from the shards if the table has

@@ -16,8 +16,8 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.ddl.MissedReplay;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.versions.ddl.MissedReplay;
 
 /** Makes the most of the tables that are closed at the final LSN, on all shards alike. */
 record ClosedTableRecovery(List<SiteServer> copies, Lsn lsn) {

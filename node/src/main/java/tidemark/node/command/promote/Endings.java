@@ -14,7 +14,7 @@ import tidemark.core.quarantine.PromotionChoice.Ending;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.ddl.MissedReplay;
+import tidemark.node.io.replica.versions.ddl.MissedReplay;
 
 /**
  * Finds the states that a site could be promoted to.

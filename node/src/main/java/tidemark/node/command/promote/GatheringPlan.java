@@ -15,8 +15,8 @@ import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.layout.TableLayout;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 
 /** Works out what a {@link Gathering} copies, from shards that are all at the final LSN. */
 final class GatheringPlan {

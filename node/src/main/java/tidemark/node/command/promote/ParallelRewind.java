@@ -15,9 +15,9 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 
 /**
  * Rewinds the large tables that a {@link RewindToLsn} would have to scan, on several sessions, each

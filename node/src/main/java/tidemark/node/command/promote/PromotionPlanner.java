@@ -28,8 +28,8 @@ import tidemark.node.io.promotion.SourceNames;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.follow.CarriedObjects;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.view.DemotedRole;
-import tidemark.node.io.replica.view.ReaderSchema;
+import tidemark.node.io.replica.reader.DemotedRole;
+import tidemark.node.io.replica.reader.ReaderSchema;
 
 /**
  * Rewinds the chosen copies to the final LSN, and stores each server's steps in that server. The

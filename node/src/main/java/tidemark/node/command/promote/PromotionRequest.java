@@ -11,7 +11,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.head.ForeignServer;
+import tidemark.node.io.replica.versions.head.ForeignServer;
 
 /**
  * What the operator has asked for.

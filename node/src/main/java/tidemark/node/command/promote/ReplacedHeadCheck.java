@@ -22,7 +22,7 @@ import tidemark.node.command.promote.SiteServer.CopyContents;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.ddl.FormerState;
-import tidemark.node.io.replica.head.ForeignServer;
+import tidemark.node.io.replica.versions.head.ForeignServer;
 
 /**
  * A head that was away with its copies does not know that another took over. The site's other

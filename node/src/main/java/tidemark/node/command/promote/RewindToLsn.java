@@ -25,11 +25,12 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.layout.FragmentTable;
-import tidemark.node.io.replica.layout.RowArray;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.storage.FragmentTable;
+import tidemark.node.io.replica.storage.RowArray;
+import tidemark.node.io.replica.versions.ddl.CatalogRevert;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 
 /**
  * Rewinds a copy's tables of current rows to their state at an LSN, in the caller's transaction. It
@@ -77,7 +78,7 @@ public final class RewindToLsn {
       throws SQLException {
     CatalogVersions catalogVersions = new CatalogVersions(session);
     Set<Integer> rekeyed = rekeyed();
-    Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
+    Catalog catalog = new CatalogRevert(session, behindHead).revertTo(lsn);
     new LastWholeRows(session).update(lsn);
     // The storage of a table that is closed on this server may be damaged in any way, and is not
     // promoted.
@@ -121,7 +122,7 @@ public final class RewindToLsn {
       session.execute("CREATE TABLE " + REKEYED + " (id int4 PRIMARY KEY)");
       session.call("INSERT INTO " + REKEYED + " SELECT unnest(?::int4[])", (Object) ids);
     }
-    return new CatalogVersions(session).revertSomeAbove(lsn, behindHead, most);
+    return new CatalogRevert(session, behindHead).revertSomeAbove(lsn, most);
   }
 
   /** The tables whose key was redefined above the LSN. */

@@ -8,7 +8,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.SwitchoverRecord;
-import tidemark.node.io.replica.layout.SafeDrop;
+import tidemark.node.io.replica.storage.SafeDrop;
 
 /**
  * The schemas that a source has from the switchover that made it one. They can go once the replicas

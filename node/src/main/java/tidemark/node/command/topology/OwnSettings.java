@@ -16,7 +16,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.cutoff.CutoffListing;
+import tidemark.node.io.replica.versions.cutoff.CutoffListing;
 
 /**
  * What an operator has added to a site, and the source does not have: grants and declared indexes.

@@ -19,7 +19,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.RetiredCheck;
-import tidemark.node.io.replica.cutoff.CutoffListing;
+import tidemark.node.io.replica.versions.cutoff.CutoffListing;
 import tidemark.node.role.SameReplicatorCheck;
 import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.Status;

@@ -24,7 +24,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Task;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.Installation;
-import tidemark.node.io.replica.collect.PastSnapshot;
+import tidemark.node.io.replica.PastSnapshot;
 import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.replica.site.SiteLayout;
 import tidemark.node.io.source.ExportedSnapshot;

@@ -18,8 +18,8 @@ import tidemark.node.base.postgres.RestrictedTableReader;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.TableAccess;
-import tidemark.node.io.replica.layout.TrustedNames;
 import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.storage.TrustedNames;
 
 /**
  * Checks that a look-up on a copy finds the rows that a scan finds. Each value that a table has for

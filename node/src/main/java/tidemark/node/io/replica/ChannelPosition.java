@@ -7,7 +7,7 @@ import tidemark.core.log.CommitDigest;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
-import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.storage.RowArray;
 
 /**
  * A channel's row on the replica.

@@ -17,13 +17,15 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ddl.FormerState;
 import tidemark.node.io.replica.ddl.ReaderEviction;
-import tidemark.node.io.replica.layout.RowArray;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.layouts.Layouts;
-import tidemark.node.io.replica.tag.TaggedRows;
-import tidemark.node.io.replica.view.DemotedRole;
-import tidemark.node.io.replica.view.FreedNames;
-import tidemark.node.io.replica.view.ReaderSchema;
+import tidemark.node.io.replica.reader.DemotedRole;
+import tidemark.node.io.replica.reader.ReaderSchema;
+import tidemark.node.io.replica.storage.RowArray;
+import tidemark.node.io.replica.versions.cutoff.CutoffTable;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
+import tidemark.node.io.replica.versions.view.FreedNames;
+import tidemark.node.io.replica.versions.view.ViewFunctions;
 
 /** Tidemark's own schemas on the replica, and the record there of who set them up. */
 public final class Installation {
@@ -473,15 +475,15 @@ public final class Installation {
             "freed_names",
             FreedNames.installScript(),
             "readable",
-            ReaderSchema.functions(false),
+            ReaderSchema.functions(false) + ViewFunctions.installScript(false),
             "status",
-            ReaderSchema.statusViews(false),
+            ReaderSchema.statusViews(false) + CutoffTable.installScript(false),
             "make_private",
             ReaderSchema.privileges());
     return Sql.template(Installation.class, "install.sql", values)
-        + ReaderSchema.allClear()
+        + ViewFunctions.allClear()
         + ReaderSchema.waiting()
-        + ReaderSchema.refusingGrants()
+        + ViewFunctions.refusingGrants()
         + ReaderSchema.pinSearchPath();
   }
 }

@@ -15,8 +15,8 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.GeneratedColumnCheck;
-import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.storage.GeneratedColumnCheck;
+import tidemark.node.io.replica.storage.TrustedNames;
 
 /** Checks whether a database can become a copy or a head, without changing anything in it. */
 public record ReplicaSuitability(Session session) {

@@ -2,7 +2,7 @@ package tidemark.node.io.source;
 
 import java.sql.SQLException;
 import java.util.Optional;
-import tidemark.core.cutoff.OwedResyncs.LostRows;
+import tidemark.core.versions.cutoff.OwedResyncs.LostRows;
 import tidemark.node.base.postgres.Session;
 
 /** The notes by which the source refuses a cut-off; see {@code owed-resyncs.sql}. */

@@ -18,9 +18,9 @@ import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.controller.AssignmentProgress;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.publish.ResolvedLsn;
-import tidemark.core.schedule.Scheduler;
-import tidemark.core.schedule.TentativeBatch;
-import tidemark.core.schedule.Turn;
+import tidemark.core.versions.schedule.Scheduler;
+import tidemark.core.versions.schedule.TentativeBatch;
+import tidemark.core.versions.schedule.Turn;
 import tidemark.node.Heap;
 import tidemark.node.base.task.Signal;
 

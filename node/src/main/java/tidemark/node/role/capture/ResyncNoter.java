@@ -3,8 +3,8 @@ package tidemark.node.role.capture;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import tidemark.core.cutoff.OwedResyncs;
 import tidemark.core.schema.Catalog;
+import tidemark.core.versions.cutoff.OwedResyncs;
 import tidemark.node.io.source.ResyncNotes;
 
 /**

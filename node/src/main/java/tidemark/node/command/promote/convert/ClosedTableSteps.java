@@ -11,8 +11,8 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.layout.PrivateObjects;
-import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.storage.PrivateObjects;
+import tidemark.node.io.replica.versions.storage.TableLayout;
 
 /**
  * The steps that expose what a copy has of the closed tables. None gets its own name: beside tables

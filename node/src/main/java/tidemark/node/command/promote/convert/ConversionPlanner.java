@@ -21,8 +21,8 @@ import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.replica.follow.CarriedObjects;
-import tidemark.node.io.replica.layout.SafeDrop;
 import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.storage.SafeDrop;
 
 /** Plans the steps that give the promoted database the source's definitions. */
 public final class ConversionPlanner {

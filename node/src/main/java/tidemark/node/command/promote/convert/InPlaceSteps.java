@@ -22,8 +22,8 @@ import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.replica.follow.CarriedObjects;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.versions.storage.TableLayout;
 
 /**
  * What a server has of the source's objects already, if its tables stay in place, and the steps

@@ -15,8 +15,8 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions.Column;
 import tidemark.node.io.definitions.Definitions.Relation;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.site.SiteLayout;
+import tidemark.node.io.replica.versions.storage.TableLayout;
 
 /**
  * The tables that the server has, and how the storage of a table's current rows becomes the table

@@ -10,7 +10,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions.Relation;
-import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.versions.storage.TableLayout;
 
 /**
  * The tables that have a virtual column before one that is stored. A virtual column has a place in

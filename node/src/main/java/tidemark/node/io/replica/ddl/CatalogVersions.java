@@ -18,10 +18,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.InjectionPoints;
-import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.view.FreedNames;
-import tidemark.node.io.replica.view.PlaceholderViews;
 
 /**
  * A copy's catalogs: the one that its storage has now, and those before it, back to one that is
@@ -32,7 +29,7 @@ public final class CatalogVersions {
    * The lock that serializes barriers, sweeping and reverting. It is a row lock because any reader
    * could hold an advisory lock.
    */
-  static final String EXCLUSIVELY = "SELECT FROM tidemark_data.setup FOR NO KEY UPDATE";
+  public static final String EXCLUSIVELY = "SELECT FROM tidemark_data.setup FOR NO KEY UPDATE";
 
   static final String INSERT =
       "INSERT INTO tidemark_data.catalog (number, lsn, stamp, schema_change, catalog, source, advanced, revert, renewed, touched, shown)";
@@ -62,14 +59,14 @@ public final class CatalogVersions {
    * @param advanced see {@link #tablesAdvanced}
    * @param revert the script that reverts the storage
    */
-  record Addition(
+  public record Addition(
       Entry entry,
       Optional<SchemaChange> schemaChange,
       int advanced,
       String revert,
       Set<Integer> renewed,
       Set<Integer> touched) {
-    Addition(
+    public Addition(
         Entry entry,
         Optional<SchemaChange> schemaChange,
         int advanced,
@@ -157,7 +154,7 @@ public final class CatalogVersions {
   /**
    * How many tables this commit's unfinished schema change has changed so far; 0 if there is none.
    */
-  int tablesAdvanced(Lsn commit) throws SQLException {
+  public int tablesAdvanced(Lsn commit) throws SQLException {
     return (int)
         session.number(
             "SELECT CASE lsn WHEN ? THEN advanced ELSE 0 END FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1",
@@ -165,7 +162,7 @@ public final class CatalogVersions {
   }
 
   /** The entry from which the unfinished schema change started. */
-  Entry latestFinished() throws SQLException {
+  public Entry latestFinished() throws SQLException {
     return store.first("WHERE advanced = 0 ORDER BY number DESC").orElseThrow();
   }
 
@@ -184,7 +181,7 @@ public final class CatalogVersions {
   }
 
   /** Appends entries, which are not shown yet. */
-  void add(List<Addition> additions) throws SQLException {
+  public void add(List<Addition> additions) throws SQLException {
     if (additions.isEmpty()) {
       return;
     }
@@ -210,7 +207,7 @@ public final class CatalogVersions {
    * The catalog that the views are made for. It trails the storage until the end of the transaction
    * that changes both.
    */
-  Entry shown() throws SQLException {
+  public Entry shown() throws SQLException {
     return store.first("WHERE shown ORDER BY number DESC").orElseThrow();
   }
 
@@ -223,7 +220,7 @@ public final class CatalogVersions {
   }
 
   /** What lies between the views and the storage. Nothing, if they agree. */
-  Optional<CatalogDiff> unshown() throws SQLException {
+  public Optional<CatalogDiff> unshown() throws SQLException {
     if (!session.queryBoolean(
         "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)")) {
       return Optional.empty();
@@ -233,7 +230,7 @@ public final class CatalogVersions {
   }
 
   /** For each relation whose view is yet to be made again, the last commit that changed it. */
-  Map<Integer, Lsn> lastUnshownChanges() throws SQLException {
+  public Map<Integer, Lsn> lastUnshownChanges() throws SQLException {
     return session
         .list(
             "SELECT id, max(lsn) FROM tidemark_data.catalog, unnest(touched) id WHERE NOT shown GROUP BY id",
@@ -242,74 +239,18 @@ public final class CatalogVersions {
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  void markShown() throws SQLException {
+  public void markShown() throws SQLException {
     session.execute("UPDATE tidemark_data.catalog SET shown = true WHERE NOT shown");
   }
 
-  /**
-   * Reverts the schema changes above an LSN that is at least the consistent one, within the
-   * caller's transaction. The rows above it are still there, in the storage that was theirs at that
-   * LSN.
-   */
-  public Catalog revertTo(Lsn lsn, boolean behindHead) throws SQLException {
-    session.execute(EXCLUSIVELY);
-    Entry target = at(lsn);
-    revertTo(target, lsn, behindHead);
-    new FreedNames(session).releaseAll();
-    new PlaceholderViews(session).stopRefusingGrants();
-    new QuarantineTable(session).revertTo(lsn);
-    return target.catalog();
+  /** The last entry with a lower number. */
+  public Entry before(long number) throws SQLException {
+    return store.first("WHERE number < ? ORDER BY number DESC", number).orElseThrow();
   }
 
-  /**
-   * Reverts only the latest of them, of about so many tables. The views then show no state of the
-   * source's until {@link #revertTo}. Returns false if none was left.
-   */
-  public boolean revertSomeAbove(Lsn lsn, boolean behindHead, int tables) throws SQLException {
-    session.execute(EXCLUSIVELY);
-    long first =
-        session.number(
-            "SELECT coalesce(min(number) FILTER (WHERE total <= ?), max(number), 0) FROM (SELECT"
-                + " number, sum(cardinality(touched)) OVER (ORDER BY number DESC) AS total FROM"
-                + " tidemark_data.catalog WHERE number > ?) later",
-            tables,
-            at(lsn).number());
-    if (first == 0) {
-      return false;
-    }
-    revertTo(
-        store.first("WHERE number < ? ORDER BY number DESC", first).orElseThrow(), lsn, behindHead);
-    markShown();
-    return true;
-  }
-
-  private void revertTo(Entry target, Lsn lsn, boolean behindHead) throws SQLException {
-    Entry latest = latest();
-    new ViewDeferral(session, behindHead)
-        .end(
-            ReducedCatalog.of(
-                latest.source(), latest.catalog(), new QuarantineTable(session).inForce()),
-            lsn);
-    String above = "number > " + target.number();
-    Catalog present = latest.catalog();
-    CatalogDiff diff = new CatalogDiff(present, target.catalog(), touched(above));
-    List<String> scripts =
-        session.texts(
-            "SELECT revert FROM tidemark_data.catalog WHERE " + above + " ORDER BY number DESC");
-    if (!scripts.isEmpty()) {
-      StorageMigration migration =
-          new StorageMigration(session, behindHead, new RetiredObjects(lsn, 0))
-              .withoutPlaceholders();
-      // First forward: a column that was widened stays so, and its view has to be made anew.
-      Optional<CatalogDiff> unshown = unshown();
-      if (unshown.isPresent()) {
-        migration.show(unshown.get());
-      }
-      new FreedNames(session).releaseAll();
-      migration.revert(diff, scripts);
-      migration.show(diff);
-      session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
-    }
+  /** The relations whose views the entries with a higher number have changed. */
+  public Set<Integer> touchedAbove(long number) throws SQLException {
+    return touched("number > " + number);
   }
 
   private Set<Integer> touched(String condition) throws SQLException {
@@ -330,7 +271,7 @@ public final class CatalogVersions {
    * stored whole.
    *
    * <p>It stops before a change that the views do not show yet. A copy that is behind its head can
-   * be {@linkplain ViewDeferral deferring} views at an LSN that the site has long published.
+   * be deferring views at an LSN that the site has long published.
    */
   public void sweep(Lsn retired, Lsn forgotten) throws SQLException {
     long shown =

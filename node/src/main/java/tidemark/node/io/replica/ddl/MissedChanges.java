@@ -29,7 +29,7 @@ import tidemark.node.base.postgres.Session;
  */
 public record MissedChanges(Session session) {
   /** Starts streams and stretches, at a barrier: every channel has staged all that came before. */
-  void follow(Catalog before, SchemaChange change, SchemaChange.Outcome outcome, Lsn commit)
+  public void follow(Catalog before, SchemaChange change, SchemaChange.Outcome outcome, Lsn commit)
       throws SQLException {
     Catalog after = outcome.catalog();
     Set<Integer> emptied = Sets.filter(outcome.emptied(), after::isClosedIntact);
@@ -120,7 +120,7 @@ public record MissedChanges(Session session) {
   /**
    * Those up to the LSN, from the last truncation on. None if the copy lacks the stream's start.
    */
-  List<MissedStretch> stretches(int table, Lsn lsn) throws SQLException {
+  public List<MissedStretch> stretches(int table, Lsn lsn) throws SQLException {
     List<MissedStretch> stretches = new ArrayList<>();
     for (String json :
         session.texts(
@@ -141,12 +141,12 @@ public record MissedChanges(Session session) {
   }
 
   /** Those that have any changes. */
-  List<Integer> channels(long stream) throws SQLException {
+  public List<Integer> channels(long stream) throws SQLException {
     return lastChunks(stream).keySet().stream().filter(channel -> channel >= 0).toList();
   }
 
   /** A channel's chunks are numbered from 1, without gaps. */
-  Optional<byte[]> chunk(long stream, int channel, long number) throws SQLException {
+  public Optional<byte[]> chunk(long stream, int channel, long number) throws SQLException {
     return session.first(
         "SELECT changes FROM tidemark_data.stage WHERE (channel, stream, number) = (?, ?, ?)",
         row -> row.getBytes(1),

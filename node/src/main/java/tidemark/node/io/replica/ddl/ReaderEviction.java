@@ -17,7 +17,6 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.layout.CatalogDiff;
 
 /**
  * Gets DDL past the readers of a table. The DDL waits for its locks with a short timeout and
@@ -71,7 +70,7 @@ public final class ReaderEviction {
   }
 
   /** The relations that are not worth waiting for any longer, each with who holds it. */
-  synchronized Map<Integer, String> heldForGood() {
+  public synchronized Map<Integer, String> heldForGood() {
     Map<Integer, String> holders = new HashMap<>();
     unendable.forEach(
         (lock, sinceNanos) -> {
@@ -83,7 +82,7 @@ public final class ReaderEviction {
   }
 
   /** Follows {@link #blocked}, for a caller that can leave a relation {@link #heldForGood}. */
-  synchronized void noteUnendableLocks(Session session, Catalog held) throws SQLException {
+  public synchronized void noteUnendableLocks(Session session, Catalog held) throws SQLException {
     List<UnendableLock> locks =
         session.list(
             UNENDABLE_LOCKS,

@@ -11,8 +11,8 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.storage.GeneratedColumnCheck;
 
 /**
  * Proves again that a copy computes virtual columns, and sorts multiranges of text, as the source

@@ -12,7 +12,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.view.DemotedRole;
+import tidemark.node.io.replica.reader.DemotedRole;
 
 /**
  * A copy that has come from a dump. A restore loads all of a table's rows or none, and goes on

@@ -15,8 +15,7 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.CatalogDiff;
-import tidemark.node.io.replica.layout.PrivateObjects;
+import tidemark.node.io.replica.storage.PrivateObjects;
 
 /**
  * Sets aside the objects that a schema change no longer needs, under names that contain its LSN.
@@ -128,7 +127,7 @@ public record RetiredObjects(Lsn since, long number) {
   }
 
   /** The name under which a dropped column is <em>parked</em>. Its values still go to undo. */
-  String parked(Table.Column column) {
+  public String parked(Table.Column column) {
     return "_tm_dropped_%d_%d".formatted(since.bits(), column.number());
   }
 
@@ -154,5 +153,12 @@ public record RetiredObjects(Lsn since, long number) {
       session.execute(drop);
     }
     return drops.size() < most ? Remaining.NOTHING : Remaining.MORE;
+  }
+
+  /** The statement that frees a type's name, if it was carried before a table needed it. */
+  public static String yieldingTo(UserType type) {
+    return type.collation()
+        ? ""
+        : "SELECT tidemark_data.yield_name(%s);\n".formatted(Sql.literal(type.name()));
   }
 }

@@ -21,7 +21,7 @@ public final class ReversibleScript {
     return script(forward);
   }
 
-  String backward() {
+  public String backward() {
     return script(backward);
   }
 

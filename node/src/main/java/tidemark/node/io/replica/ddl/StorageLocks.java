@@ -14,7 +14,7 @@ public final class StorageLocks {
   private StorageLocks() {}
 
   /**
-   * Makes autovacuum and the {@link IndexBuilder} let go of these tables. Within a transaction it
+   * Makes autovacuum and the {@code IndexBuilder} let go of these tables. Within a transaction it
    * changes {@code lock_timeout}.
    */
   public static void endUpkeep(Session session, Set<Integer> tables) throws SQLException {

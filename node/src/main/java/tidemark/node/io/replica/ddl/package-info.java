@@ -1,11 +1,10 @@
 /**
- * How a copy follows a schema change or a {@code TRUNCATE}.
+ * What both layouts need to follow a schema change.
  *
- * <p>The workers meet at a barrier ({@code SchemaChangeBarriers}), and one of them runs a {@code
- * StorageMigration}, for which readers may have to make way ({@code ReaderEviction}). That happens
- * before the change is published, so nothing is dropped yet: {@code RetiredObjects} sets aside what
- * is no longer needed, and {@code CatalogVersions} keeps each catalog with the script that reverts
- * it. Consecutive schema changes share one stop of the workers and one transaction ({@code
- * GroupMigrator}).
+ * <p>{@code CatalogVersions} has a copy's catalog as of each commit that changed it. {@code
+ * ReaderEviction} gets DDL past the readers of a table, and {@code LockBudget} keeps it within the
+ * server's lock table. Nothing is dropped at once: {@code RetiredObjects} sets it aside for a later
+ * sweep, which spares what a promotion may still need ({@code LastWholeRows}, {@code FormerState}).
+ * The changes themselves are made in {@code tables} and in {@code versions.ddl}.
  */
 package tidemark.node.io.replica.ddl;

@@ -13,7 +13,7 @@ import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.definitions.DefinitionReplay;
 import tidemark.node.io.definitions.DefinitionStore;
 import tidemark.node.io.definitions.ReservedWords;
-import tidemark.node.io.replica.collect.SchemaAtLsn;
+import tidemark.node.io.replica.ddl.SchemaAtLsn;
 
 /**
  * Tells a server since when each of the source's names has meant what it does; see {@code

@@ -10,7 +10,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.definitions.Definitions;
-import tidemark.node.io.replica.layout.DeclaredIndexes;
+import tidemark.node.io.replica.storage.DeclaredIndexes;
 
 /** How one copy stores the source's rows. The bookkeeping is the same for every layout. */
 public interface SiteLayout {

@@ -14,7 +14,7 @@ import tidemark.core.tables.Renewals;
 import tidemark.core.tables.wire.TargetTable;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.storage.TrustedNames;
 
 /**
  * Makes what a leader fills out of sight: {@link Generation}s, and a table's early columns. All of

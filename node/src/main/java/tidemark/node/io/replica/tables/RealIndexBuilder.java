@@ -13,9 +13,9 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.layout.DeclaredIndexes;
-import tidemark.node.io.replica.layout.SecondaryIndexes;
-import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.storage.DeclaredIndexes;
+import tidemark.node.io.replica.storage.TrustedNames;
+import tidemark.node.io.replica.storage.UnfitIndex;
 
 /**
  * Builds and drops indexes concurrently, and analyzes what autovacuum would not. A schema change
@@ -235,7 +235,7 @@ final class RealIndexBuilder {
       if (!Database.isRejection(e) || !isCurrent(table)) {
         throw e;
       }
-      SecondaryIndexes.leaveOut(table, definition, e);
+      UnfitIndex.leaveOut(table, definition, e);
       dropSpent(table);
       return Optional.of(Database.firstLine(e));
     }

@@ -8,8 +8,8 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.TrustedNames;
 import tidemark.node.io.replica.site.TableStorage;
+import tidemark.node.io.replica.storage.TrustedNames;
 
 /** The SQL that fills a real table and indexes it. */
 record RealStorage(Table table) implements TableStorage {

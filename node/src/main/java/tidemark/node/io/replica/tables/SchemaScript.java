@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.GeneratedColumnCheck;
-import tidemark.node.io.replica.layout.TrustedNames;
+import tidemark.node.io.replica.storage.GeneratedColumnCheck;
+import tidemark.node.io.replica.storage.TrustedNames;
 import tidemark.node.io.replica.tables.RealTable.Column;
 
 /**

@@ -30,14 +30,13 @@ import tidemark.core.tables.wire.TargetTable;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Pipeline;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogDiff;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.MadeCatalogs;
 import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
-import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.ContainedChange;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.view.FreedNames;
 
 /**
  * Makes schema changes to real tables, in the caller's transaction. A relation for which that fails
@@ -364,7 +363,7 @@ public final class TableMigrator {
     StringBuilder script = new StringBuilder();
     for (UserType type : after.types()) {
       if (!type.equals(known.get(type.id()))) {
-        script.append(FreedNames.yieldingTo(type));
+        script.append(RetiredObjects.yieldingTo(type));
         if (known.containsKey(type.id()) && !type.labels().isEmpty() && !earlyLabels.has(type)) {
           relabelled.add(type);
         }

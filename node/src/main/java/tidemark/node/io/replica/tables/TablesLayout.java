@@ -14,13 +14,13 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions;
 import tidemark.node.io.replica.extension.Extension;
-import tidemark.node.io.replica.layout.DeclaredIndexes;
+import tidemark.node.io.replica.reader.ReaderSchema;
 import tidemark.node.io.replica.site.Adoption;
 import tidemark.node.io.replica.site.ReadersRelation;
 import tidemark.node.io.replica.site.SiteLayout;
 import tidemark.node.io.replica.site.StorageScripts;
 import tidemark.node.io.replica.site.TableStorage;
-import tidemark.node.io.replica.view.ReaderSchema;
+import tidemark.node.io.replica.storage.DeclaredIndexes;
 
 /** Real tables on a single server, which the extension writes and guards. */
 public final class TablesLayout implements SiteLayout {

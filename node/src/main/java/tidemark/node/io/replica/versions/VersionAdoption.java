@@ -9,9 +9,9 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.site.Adoption;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 
 /** A table of current rows goes below the storage that a sync has made for the new OID. */
 final class VersionAdoption implements Adoption {

@@ -14,15 +14,15 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.ddl.CatalogDiff;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.LockBudget;
-import tidemark.node.io.replica.layout.CatalogDiff;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.site.StorageScripts;
-import tidemark.node.io.replica.view.FreedNames;
-import tidemark.node.io.replica.view.ReaderViews;
-import tidemark.node.io.replica.view.ShardView;
-import tidemark.node.io.replica.view.StoragePolicy;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.view.FreedNames;
+import tidemark.node.io.replica.versions.view.ReaderViews;
+import tidemark.node.io.replica.versions.view.ShardView;
+import tidemark.node.io.replica.versions.view.StoragePolicy;
 
 /** Creates the tables of row versions, and the views over them. */
 public record VersionScripts(boolean behindHead, Lsn since) implements StorageScripts {

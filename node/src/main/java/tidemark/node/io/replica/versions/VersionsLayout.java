@@ -11,17 +11,17 @@ import tidemark.core.schema.Table;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions;
-import tidemark.node.io.replica.ddl.CopyMigrator;
-import tidemark.node.io.replica.ddl.IndexBuilder;
-import tidemark.node.io.replica.layout.DeclaredIndexes;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.site.Adoption;
 import tidemark.node.io.replica.site.ReadersRelation;
 import tidemark.node.io.replica.site.SiteLayout;
 import tidemark.node.io.replica.site.StorageScripts;
 import tidemark.node.io.replica.site.TableStorage;
-import tidemark.node.io.replica.tag.TaggedRows;
-import tidemark.node.io.replica.view.ReaderSchema;
+import tidemark.node.io.replica.storage.DeclaredIndexes;
+import tidemark.node.io.replica.versions.ddl.CopyMigrator;
+import tidemark.node.io.replica.versions.ddl.IndexBuilder;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
+import tidemark.node.io.replica.versions.view.ViewFunctions;
 
 /** Views over row versions, on a single server or a shard. They need nothing of the server. */
 public record VersionsLayout(boolean behindHead) implements SiteLayout {
@@ -98,7 +98,7 @@ public record VersionsLayout(boolean behindHead) implements SiteLayout {
 
   @Override
   public String installScript() {
-    return ReaderSchema.guardingEnumFunctions();
+    return ViewFunctions.guardingEnumFunctions();
   }
 
   @Override

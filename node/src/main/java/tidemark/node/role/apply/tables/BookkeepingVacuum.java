@@ -3,7 +3,7 @@ package tidemark.node.role.apply.tables;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.io.replica.tag.SpentChunks;
+import tidemark.node.io.replica.storage.SpentChunks;
 
 /**
  * Keeps small the tables that every batch updates. They get hundreds of dead rows a second, and

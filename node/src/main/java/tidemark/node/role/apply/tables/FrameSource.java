@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import tidemark.core.apply.FrameCache;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.Frame;
 import tidemark.core.log.QueueEnd;
 import tidemark.core.log.QueueOffset;
-import tidemark.core.schedule.FrameCache;
 import tidemark.node.base.task.Retry;
 import tidemark.node.io.queue.QueueReader;
 

@@ -25,7 +25,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.extension.Extension;
-import tidemark.node.io.replica.layout.FragmentTable;
+import tidemark.node.io.replica.storage.FragmentTable;
 import tidemark.node.role.apply.write.ChannelTable;
 import tidemark.node.role.apply.write.StageTable;
 

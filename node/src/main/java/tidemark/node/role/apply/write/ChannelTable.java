@@ -6,7 +6,7 @@ import tidemark.node.base.postgres.Pipeline;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ChannelPosition;
-import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.storage.RowArray;
 
 /** The compare-and-set on the channels' positions (rule 5 in ARCHITECTURE.md). */
 public final class ChannelTable {

@@ -13,7 +13,7 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.LockHolders;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.LockBudget;
-import tidemark.node.io.replica.view.DemotedRole;
+import tidemark.node.io.replica.reader.DemotedRole;
 
 /** Looks at, and ends, the replica's server processes. */
 public final class ReplicaBackends {

@@ -6,7 +6,7 @@ import tidemark.core.apply.StagedChanges;
 import tidemark.core.log.FrameItem;
 import tidemark.node.base.postgres.Pipeline;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.io.replica.tag.SpentChunks;
+import tidemark.node.io.replica.storage.SpentChunks;
 
 /** The statements on {@code tidemark_data.stage}, which holds chunks and deferred changes. */
 public final class StageTable {

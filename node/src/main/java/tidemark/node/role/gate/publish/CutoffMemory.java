@@ -5,7 +5,7 @@ import java.util.Optional;
 import tidemark.core.controller.CopyEvent;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.cluster.Znodes;
-import tidemark.node.io.replica.cutoff.CutoffTable;
+import tidemark.node.io.replica.versions.cutoff.CutoffTable;
 import tidemark.node.role.gate.term.LeaderTerm;
 
 /**

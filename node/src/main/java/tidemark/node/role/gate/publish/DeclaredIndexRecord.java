@@ -4,7 +4,7 @@ import java.util.List;
 import tidemark.node.base.config.Site;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
-import tidemark.node.io.replica.layout.DeclaredIndexes;
+import tidemark.node.io.replica.storage.DeclaredIndexes;
 import tidemark.node.role.gate.term.LeaderTerm;
 
 /** A site's declared indexes in ZooKeeper, for a server that returns with an empty disk. */

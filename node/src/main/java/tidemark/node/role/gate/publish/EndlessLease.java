@@ -17,7 +17,7 @@ import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
-import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.versions.head.HeadLayout;
 
 /**
  * What lets a head answer without a gate. A site's only head needs nothing for that, and any other

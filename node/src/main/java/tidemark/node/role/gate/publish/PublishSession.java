@@ -28,7 +28,6 @@ import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.ddl.CopyMigrator;
 import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.ddl.RestoredCopy;
@@ -36,9 +35,10 @@ import tidemark.node.io.replica.follow.BulkFollower;
 import tidemark.node.io.replica.follow.DefinitionFollower;
 import tidemark.node.io.replica.follow.RoleDelivery;
 import tidemark.node.io.replica.follow.SingleServer;
-import tidemark.node.io.replica.head.ForeignServer;
-import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.versions.ddl.CopyMigrator;
+import tidemark.node.io.replica.versions.head.ForeignServer;
+import tidemark.node.io.replica.versions.head.SchemaMarker;
 
 /** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
 public final class PublishSession {

@@ -6,7 +6,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.migration.SqlStatements;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.Installation;
-import tidemark.node.io.replica.head.HeadRenewal;
+import tidemark.node.io.replica.versions.head.HeadRenewal;
 
 /** The privileges on Tidemark's own objects, which {@code pg_restore --no-acl} leaves out. */
 final class RestoredPrivileges {

@@ -19,7 +19,7 @@ import tidemark.node.io.replica.ReadOnlyDefault;
 import tidemark.node.io.replica.RestoreExemption;
 import tidemark.node.io.replica.ServerDifferences;
 import tidemark.node.io.replica.ServerDifferences.Difference;
-import tidemark.node.io.replica.view.FreedColumns;
+import tidemark.node.io.replica.versions.view.FreedColumns;
 import tidemark.node.role.gate.term.LeaderTerm;
 
 /**

@@ -54,7 +54,7 @@ import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.SiteLocaleCheck;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
 

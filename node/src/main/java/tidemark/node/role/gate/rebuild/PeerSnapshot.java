@@ -28,13 +28,13 @@ import tidemark.node.io.definitions.StoredDefinitions;
 import tidemark.node.io.replica.CopyNotBuiltException;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.collect.SchemaAtLsn;
-import tidemark.node.io.replica.cutoff.CutoffTable;
 import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.SchemaAtLsn;
 import tidemark.node.io.replica.follow.EarlyGrants;
-import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.tag.TaggedRows;
+import tidemark.node.io.replica.versions.cutoff.CutoffTable;
+import tidemark.node.io.replica.versions.storage.TableLayout;
+import tidemark.node.io.replica.versions.tag.TaggedRows;
 
 /**
  * A copy as it stands at one instant: its rows, their old versions, and its workers' cursors. A

@@ -8,7 +8,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.PageRanges;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ddl.LastWholeRows;
-import tidemark.node.io.replica.layout.PrivateObjects;
+import tidemark.node.io.replica.storage.PrivateObjects;
 
 /**
  * The {@link LastWholeRows} of one table that is closed on a peer, for a copy that is built from

@@ -9,7 +9,7 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.head.SchemaMarker;
+import tidemark.node.io.replica.versions.head.SchemaMarker;
 
 /** Translates the node's configuration and catalogs into the controller's terms. */
 public final class ClusterSpecs {

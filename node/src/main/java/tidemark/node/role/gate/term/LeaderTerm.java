@@ -14,8 +14,8 @@ import tidemark.node.bootstrap.setup.StoredRoles;
 import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
-import tidemark.node.io.replica.cutoff.LostCutoffs;
 import tidemark.node.io.replica.follow.NotCarried;
+import tidemark.node.io.replica.versions.cutoff.LostCutoffs;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.SourceNotes;
 

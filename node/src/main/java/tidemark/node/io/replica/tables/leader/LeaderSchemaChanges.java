@@ -27,10 +27,10 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.ddl.ChangeName;
 import tidemark.node.io.replica.ddl.LastWholeRows;
 import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.ddl.ReaderEviction;
-import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 import tidemark.node.io.replica.follow.DefinitionFollower;
 import tidemark.node.io.replica.tables.EarlyLabels;
 import tidemark.node.io.replica.tables.Generations;
@@ -101,7 +101,7 @@ final class LeaderSchemaChanges implements LeaderSchema {
       } else if (!(change instanceof SchemaChange.Cutoff)) {
         changes.add(new TableMigrator.Change(change, barrier.commit()));
         if (!(change instanceof SchemaChange.End)) {
-          currentChange = Optional.of(SchemaChangeBarriers.nameOf(change, migrator.source()));
+          currentChange = Optional.of(ChangeName.of(change, migrator.source()));
         }
       }
     }
