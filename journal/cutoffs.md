@@ -124,3 +124,77 @@ A cut-off keeps one version of a row, so no age brings more versions than that; 
 `bench --source postgres --workload core --phases lag --seconds 105 --warm-up 10 --readers 180,18,2 --pin`, at 118,000 rows a second: p50 95 ms, **p99 6.3 s,** and 37 s above 1 s. No report was cancelled, 7 of 59,699 reads were refused, and none was wrong.
 The source's own commits had a p99 of 3.9 s: it took 9.5 cores, the replica with its readers 14.4, and the machine's processors waited for their host's. So that run does not show the replica's limit, and the goal of 100 ms needs a source on a machine of its own.
 Undo grew evenly from 143 to 836 MB, and was **not flat.** That was before cooled tables were compacted.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+A plan keeps the result of an `IMMUTABLE` function. So one of the source's that names a table or view is `STABLE` on the replica. If one that you have created there reads a table, make the call after `RESET` too, and behind a pooler in every transaction.
+
+Change the setting with no cursor open. A PL/pgSQL loop over a query is a cursor too, so loop over an array of names with `FOREACH`. In a session that has used a cut-off, `pg_cursors` lists a second, empty cursor for each open one.
+A statement that itself calls `set_config` or `tidemark.pin()` gets each value from where PostgreSQL evaluates that call.
+
+A cut-off lacks the tables that are closed at its commit. The command therefore waits for a resync, and then names a later commit. The function below, and `--no-wait`, refuse instead. `tidemark cutoff list` names such tables.
+
+The schema serves every replicator of the database, keeps its grants through `resync --all`, and is removed by `destroy`. A promoted database does not have it until Tidemark replicates that.
+
+Call `pin()` at the start of a transaction, and commit that. A rollback undoes the setting but not the pin, and the session is then refused until it pins or unpins again.
+Each query of a session that has ever pinned reads `pg_locks` for that.
+
+| | |
+|---|---|
+| A restart or failover of any node, copy or head | A cut-off stays |
+| Expiry | After 30 days, or `--keep`. The replica's clock and the source's both have to pass that time |
+| Disk | At most one old version of each row for each cut-off, in the table's undo. Inserted rows cost nothing. Tables and columns that were rewritten or dropped since are kept too, for exports |
+| The cap | `apply.cutoff-cap`, 16 GB for each copy, and 1,000 cut-offs and pins. Beyond that the copy gives up the storage of rewritten and dropped tables, largest first. Then it gives up the commits that have lost their name, the pins, and the cut-offs, each oldest first. Replication never waits |
+| A copy that is rebuilt from its peer | Has the peer's cut-offs, without the tables that have changed since each |
+| A copy that is rebuilt from the source, a new site | Has none from before that |
+| `resync --all`, a promotion | End them, so export first. Both refuse until `--without-cutoff NAME` names each, or `'*'` all. `promote --source-lost` only lists them |
+| A switchover | Refuses until they are dropped |
+
+A promotion or switchover disconnects (57P01) the sessions that have ever used a cut-off or pin, if Tidemark's role may.
+`tidemark status` warns of each cut-off that a copy has lost, until it is dropped or would have expired.
+
+`tidemark cutoff list` and the view `tidemark.cutoffs` give each one's state and disk. The command also names the tables that have changed since. A version that several need counts for the latest of them, so the sizes add up, and the oldest one's is what dropping it frees.
+They are estimated from the values' sizes, and can be a few minutes old.
+
+A table that keeps many versions gets an index, by which scans of later states skip them. Behind a head, scans do read them if a large transaction has written to the table since the oldest cut-off.
+There, keep few cut-offs of a table that is rewritten daily, and export the older ones.
+
+| SQLSTATE | When |
+|---|---|
+| 42704 | The site has no such cut-off: it has not reached the commit, or the cut-off was dropped |
+| 55000 | The cut-off has expired, was given up at the cap or was lost in a rebuild; another head has served since the pin; or the site has been promoted |
+| 55000 | The session has not confirmed the cut-off, or its name has moved; a rollback has undone `pin()` or `unpin()`; or the setting has changed under an open cursor |
+| 40001 | `pin()` is called in a `REPEATABLE READ` transaction whose snapshot is too old: about a second, or two on a head |
+| 55000 | The query uses a definition that has changed |
+| 55000 | The table was created, renamed, resynced, or given other columns since; or it gained or lost row security or column grants; or it was truncated while above 8 MB. After one `ADD COLUMN`, a single server refuses only that column. |
+| 55000 | On a head, a parent has gained or lost a partition: read the partitions by their names. A single server answers, unless the query needs one that was dropped |
+| 42501 | See below |
+
+Grants and policies are today's, so a role gets no right back by reading a cut-off.
+A policy with a subquery, or a function or operator that may read a table, would find the rights of that time there. A role that has to obey such a policy is therefore refused that table at a cut-off or pin.
+So is a view or a `SECURITY DEFINER` routine that asks who the reader is, by `current_user`, `pg_has_role()` and their like, also through another, or through the policy of one of several tables that it reads. Its owner and the roles that may read all data are let through.
+If such a routine may open a cursor, the rest of its transaction is refused too.
+
+The replica has only today's views and routines. At a cut-off or pin, one that the source has created, replaced or renamed since raises 55000, however it is reached. Only a policy calls today's.
+In an older `REPEATABLE READ` snapshot, one that has replaced another raises 40001. So does every table, after a type has got another definition or after a change in the last two rows below. `SET tidemark.allow_new_definitions = on`, before the cut-off is confirmed, runs them as they are today.
+
+| The source has since | What is refused |
+|---|---|
+| Replaced a routine | Also the `IMMUTABLE` functions that name it |
+| Dropped or renamed a routine | Its namesakes |
+| Dropped or renamed a table or view | A namesake that comes later on the reader's search path, and a view of that name that names no table |
+| Added a label to an enum, or changed a domain's checks | Code and queries that have `enum_range`, `enum_first`, `enum_last`, `pg_enum` or `pg_input_is_valid`, the source's routines with dynamic SQL, and those with a handler that use the type. Every table, if a routine that was created on the replica has one of those names |
+| Dropped a domain's check | On a single server, also every cast to that domain |
+| Created or dropped a type | Every table, if the reader's search path has both its schema and a namesake |
+| Given a type's name another definition, as by `ADD ATTRIBUTE` | Code and queries that name it, and the source's routines with dynamic SQL. Every table, if a column, another type or a routine that can have no check uses it, or the name has gone since |
+| Replaced an aggregate, made a function `STRICT`, given one a `STRICT` overload or a strict one a null default, created or dropped a cast or operator on older types, or dropped a namesake of a built-in function | Every table |
+| Replaced a `VOLATILE` SQL function that is one `ROW(...)` and calls a function of yours, if its type has one field, is a domain or polymorphic, or is in a schema that not everyone may use, and that has none of the functions which it calls | Every table. A new one is not refused |
+
+Where every table is refused whatever the query, so is the call that confirms the cut-off. Otherwise, and after that call, what only the tables refuse [shows in a query that reads none](bugs/a-new-label-shows-at-a-cutoff-without-a-guard.md).
+
+`enum_first`, `enum_last` and `enum_range` refuse a changed enum in any query, if Tidemark's role is a superuser. For that it alters those built-in functions on the replica, until a promotion. They then need the schema `tidemark`.
+
+The check is in the object's own text on the replica, for as long as a cut-off, pin or snapshot is older. Meanwhile it costs readers of the present too.
+Most routines are not inlined. One that has replaced another is `STABLE` in place of `IMMUTABLE`, unless a generated column calls it, so no new index can call it. A join with a view that has replaced another cannot look its rows up by an index.

@@ -110,3 +110,15 @@ If the walsender's stream has adopted the rows by then, they are revoked with it
 
 An index that is created just after a rollback is built on rows that are yet to be revoked. If its expression fails on one, it is tried again every 2 s until they are gone.
 Aborts, a killed capture, 50 million rows and readers were [measured later](batch-limits.md).
+
+## The exact rules with row versions
+
+The manual has the main cases. These are the finer ones.
+
+A channel that falls behind does so on up to four connections. What has not been written by the commit
+is written then, and the site waits for it. That includes all that follows one of these on a channel:
+
+- DDL or `TRUNCATE` in the same transaction
+- A very large value, or an update of a key that leaves a TOASTed value unchanged
+- An update or delete in a table without a key
+- A change to a closed table

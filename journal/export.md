@@ -19,3 +19,12 @@ It reads at a pin, with a transaction for each table. One snapshot would keep al
 A copy soon forgets old catalogs and definitions. So its collector stores those of each cut-off before it passes that, off the commit's way.
 
 Owners, grants and policies name roles, and a script that has them stops on a server without those. They are behind `--privileges`. Row security stays enabled without them, so leaving them out opens nothing.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+The script gives an empty database the tables and their rows at one LSN, with partitions, keys, indexes, constraints, defaults, sequences, views, functions, triggers and comments: what a promotion has, and casts and operators too.
+At a cut-off those are the definitions of that time. That includes the tables that were altered, rewritten or dropped since, also with their types, unless their storage was given up.
+Indexes and materialized views are computed under the source's present settings, such as its time zone.
+Sequences are set beyond every value that was given. One whose position is not known, as after it was dropped, refuses `nextval`, and a note says how to set it. The export shows its progress, lists what it has left out, and holds no snapshot for longer than one table takes.

@@ -56,3 +56,23 @@ Tidemark observes. So these tables stay closed until they get a key. Decoding th
 PostgreSQL refuses this command for a published table, so the table is unpublished when the command starts, and that used to cost a resync. Now it is published again
 when the same command ends. The exclusive lock keeps other sessions out, and the transaction's own counters of written rows prove that no function
 in the command wrote to the table. Without that proof, or with `track_counts` off, the table is resynced.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+| The expression uses | The replica computes it |
+|---|---|
+| Arithmetic, rounding, comparisons, casts, most functions of text, bytes, JSON, arrays, ranges and dates, `AT TIME ZONE 'UTC'` | On any release |
+| The bytes of text, as `md5` and `decode` do, or `jsonb` as text | With the source's encoding |
+| Sorting, case and regular expressions, as in `lower(name)` | With the source's encoding, and its locale and version of that collation |
+| `^`, `power`, `exp`, `ln` and `log` of `numeric`; SQL/JSON and JSON paths; parts of an interval; `age` of `timestamp`; `normalize` | On the source's major release |
+| `to_tsvector` with a built-in configuration | With the source's locale and definition of that configuration, on the source's major release, or between 16 and 17. In the locale `C` also among 15 to 17, and with `simple` on any |
+| A function or operator of yours or of an extension; a text search configuration of your own | Never |
+| A `float`, `bytea` or geometric value as text, `quote_ident`, XML, `age` of `timestamptz`, SQL/JSON that returns a date, a timestamp or an interval, a path with `time_tz()`: they follow the writer's settings | Never |
+| `^`, `exp`, `ln` or trigonometry of `float`, and other time zones than UTC: they follow the system's libraries | Never |
+| `tableoid`, a constant of `regclass` or another OID alias type, or a value that is kept as text | Never |
+
+- Versions of a collation are compared when a table is created, altered or resynced, and the replica's again with each write of a stored
+  generated column, and after each restart. The source's are compared again after each restart of it, before a commit is passed on. If Tidemark is a superuser on both servers, their
+  files of stop words have to be the same too, and any write of one on the source closes the table within seconds, until the sessions from before it have ended. `C.UTF-8` and the stemmers [have no version](bugs/a-generated-column-outlives-what-proved-it.md).

@@ -36,3 +36,15 @@ The table's former replica identity is recorded in the comment on an empty type.
 
 ## What is left
 On PostgreSQL 18, a replica identity that includes a virtual generated column cannot be published, and `FULL` includes every column. Tidemark refuses such a table.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+**Replica identities.** Updates of a published table fail unless it has one. So Tidemark sets `FULL` on keyless tables, until they get a
+primary key, and `DEFAULT` on keyed ones that had `NOTHING`. At the first start that takes an exclusive lock for a moment, one table at a time. Tidemark
+queues for that lock only behind transactions that have just begun, for 200 ms at most; a table that stays busy is closed until it is free.
+`FULL` makes the source write the whole old row of each update and delete into the WAL. The old identity is noted in the comment on the table's
+array type, and `destroy` gives it back unless another publication has come to need the new one.
+
+A key whose index tells apart values that are equal to its column counts as none. So does one with a column of a composite or row type, since `ALTER TYPE` can leave it with duplicates. Both do serve as a key where a publication has a column list for the table, or in a table with a virtual column. Before PostgreSQL 18, a key with a stored generated column counts as none.

@@ -25,3 +25,24 @@ cover it, but some sites create roles all day. So the comparison searches the ro
 that table, but `to_tsvector(language, body)` takes no text as its first argument. Queries, indexes and generated columns that use it with a built-in configuration work now, and would fail.
 
 [data.md](../docs/reference/data.md#values-that-name-an-object) lists what can still be stale.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+| On the source | A table with a `regclass` column |
+|---|---|
+| Any `CREATE`; `ALTER TABLE` on a replicated table that keeps its name; anything on functions, roles or temporary tables | Stays open |
+| Dropping or renaming a relation; renaming a schema or a constraint; any `ALTER` of a view, index, sequence, type or table that is not replicated | Closes with that commit |
+| Changes that are not reported to the event trigger: an index that `REINDEX CONCURRENTLY` or `ALTER TABLE` replaces or renames | Closes at the next catalog comparison |
+
+A table also closes if it gets such a column in a transaction that is open while another renames or drops something.
+A `regconfig` or `regdictionary` value that names a configuration or dictionary of your own keeps its table closed until the replica has one of that name.
+These two types are not kept as text, because a query, an index or a generated column that has `to_tsvector(language, body)` needs the real type.
+
+Roles and databases fire no event trigger, so a column of `regrole`, `aclitem` or `regdatabase`, at any depth, makes its table
+unsupported. Temporary objects and TOAST tables fire none either: a value that names one closes its table until
+the value is changed, or the object is gone and the source prints its OID.
+
+In one case **the table stays open with a stale name** until it is resynced: an object's creation and its removal, or a rename and
+its reversal, fall between two comparisons, and neither fires a trigger, as with the indexes of `REINDEX CONCURRENTLY`.

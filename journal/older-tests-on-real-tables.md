@@ -10,7 +10,7 @@ These are 97 cases of lost data, wrong failovers, LSNs that went back, and right
 | Case | Verdict |
 |---|---|
 | An index on a function that follows the time zone | **A fault,** [fixed](bugs/real-tables-indexed-in-utc.md) |
-| A member of a policy's role, granted only on the source | Gets 42501, [as documented](../docs/starting/layouts.md#what-readers-get). The case stops in its set-up |
+| A member of a policy's role, granted only on the source | Gets 42501, [as documented](../docs/reading/reports.md#row-security-and-column-grants). The case stops in its set-up |
 | A wait for an LSN from before an offset | [Open on both layouts](bugs/waiting-for-an-lsn-from-before-an-offset-times-out.md) |
 | The way back to 15 after `GRANT ALL` | Its server of 18 had no library yet. The same way is in `SameMeaningAfterPromotionTest`, now on both layouts |
 
@@ -43,7 +43,7 @@ All are fixed. None had shown in the tests that were written for real tables, wh
 | `ChangedRolesTest` | A role whose memberships differ from the source's gets 42501 under row security |
 | `UsersCodeTest` | A schema has the source's owner from the start, who can use what a superuser of the replica puts there |
 | `UsersCodeTest` | A replica's table that has given way to one of the source's stops a promotion after a disaster, and not just that table. The error names the fix |
-| `MissingTableTest`, 2 | [No last whole rows are kept](../docs/starting/layouts.md#commands) |
+| `MissingTableTest`, 2 | [No last whole rows are kept](../docs/operating/lost-source.md#tables-that-are-missing) |
 | `LargeSchemaChangeTest` | A transaction's DDL has to fit into the lock table at once, as on a standby |
 
 ### They do not apply: 73 tests

@@ -98,3 +98,19 @@ The view shows each member only for the LSNs at which it was one (`Attachments`)
 Readers of the old view have a dropped partition's storage locked, so that is set aside only when they are done.
 
 After `ADD COLUMN` the planner refuses a query that uses the new column below its LSN (`AddedColumns`). Showing the default there, as PostgreSQL does for an old snapshot, would give new readers nulls where the same transaction has filled the column.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+A condition that compares the partition key with constants scans only the partitions that can match. That holds for ranges and lists of integers, `numeric`, `date`, timestamps and `uuid`, and for lists of text.
+A parameter of a generic plan, `current_date` or a join excludes none, so index the key. Each query of the parent still plans and [locks all partitions](bugs/readers-of-a-parent-fill-the-lock-table.md): name the partition where that matters.
+
+On a single server, creating, attaching, detaching or dropping a partition neither waits for the parent's readers nor refuses them. Older snapshots and cut-offs see the partitions of their LSN. The exceptions:
+
+| When | What happens |
+|---|---|
+| A snapshot is older than the last 100 new partitions, or than the last 4 that left, or than one that left and came back | 40001 |
+| A query at an older LSN needs a partition that has left since | It scans that whole partition, or gets 40001 once a dropped one's rows are gone. It always gets that with row security, column grants or virtual columns |
+| A `READ COMMITTED` transaction has read the parent before the change | Its next statement may get 40001 |
+| A view of your own is built on the parent, or Tidemark's role is no superuser, or the server is a head | The change ends the readers in its way. A head also refuses the parent until the change is published |

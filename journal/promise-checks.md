@@ -439,7 +439,7 @@ differed one transaction earlier.
 | All | An emptied server gives 3F000 or 42P01 until the gate has reached it: usually for 1 to 3 s, and 24 s during a `resync --all`. An old one denies newer tables. `tidemark.consistent_lsn()` always failed first, [as documented](../docs/operating/cluster.md#reading). With both emptied, `run` started before its replica and exited, so the replica denied all tables for 76 s until `run` was started again | [The denial](bugs/server-denies-a-name-that-exists.md) is open. Fixed: [during `resync --all`](bugs/emptied-head-denied-tables-during-a-full-resync.md), and [the exit](bugs/run-exited-if-it-started-before-its-databases.md) |
 | `54de3553` | **Building a copy from its peer never finished under DDL.** The build's locks held up each schema change on the live copy for 5 s, which then ended the build. The site fell three minutes behind, and later refused readers until the run was abandoned | Fixed: the build gives way, and falls back to the source. Not seen on `532143f8` |
 | `0f2cce18` | After a restart, or a change of head, a site refused readers until its backlog was applied: up to 142 s | Fixed: on `532143f8`, a change of head alone cost 3 s at most |
-| `0f2cce18` | `pause` reported `reached` while the second site was 47 s short of that LSN | It now [waits for every site](../docs/reference/settings.md#pause), and fails if one is not there |
+| `0f2cce18` | `pause` reported `reached` while the second site was 47 s short of that LSN | It now [waits for every site](../docs/reference/commands.md#pause), and fails if one is not there |
 | `0f2cce18` | With 40 channels and 1.3 DDL statements a second, a replica of two cores fell behind without any fault, because waiting workers polled it. So the passes use 12 channels and less DDL | [Changed](ddl-in-groups.md); this test has not tried that load again |
 
 **Not shown by this test:** more than 300 transactions a second, or 12 channels; a site that is set to wait for closed tables; a second

@@ -33,3 +33,25 @@ and its view on a shard has that check too (`StoragePolicy`). Row security on al
 **Since then** the policies [are carried](carried-definitions.md), and the limits say which tables need a filter and who is exempt.
 
 **Not covered.** A partition that is replicated without its parent has only its own limits, as on the source.
+
+## The exact rules with row versions
+
+The manual has the main cases. These are the finer ones.
+
+These roles are exempt, and read the whole table if the replica grants it:
+
+| On the source | Exempt |
+|---|---|
+| Row security | A role with `BYPASSRLS` on the replica, unless its namesake has lost that. Unless it is forced, also the members of a role that has the name of the source's owner |
+| Column grants | The members of a role whose name has `SELECT` on the whole table on the source, and of `pg_read_all_data` |
+| Either | Superusers, and roles with Tidemark's rights |
+
+- For a role that the source has too, only the memberships that it has there count.
+- The view of a table with row security is a security barrier, so no function of a reader's sees a hidden row. A join therefore does not probe its indexes; write a `LATERAL` subquery for that.
+- The source's views read the table as their owner, as they do there. They give 42501 if that owner has to obey a policy that reads another table, and to a member of `pg_read_all_data` who is not exempt.
+- Your own views go by `current_user`, whoever owns them. On a head, `fan_out` admits only exempt roles.
+- A `SECURITY DEFINER` function shows what its owner sees to whoever may call it, also by a grant of the replica's. If policies apply to that owner, the replica needs an ordinary role of its name.
+- The first policy or column grant is a schema change for that table's readers. When changes take effect.
+- While any table has row security, a member of `pg_read_all_data` reads neither its storage nor the changes that are staged in `tidemark_data`. So a `pg_dump` of the replica needs `BYPASSRLS`, as on the source.
+  If one transaction creates a table, fills it and then enables row security, the storage is without that policy until the replica has come to that command.
+- A promotion gives such a table and its views the source's policies and grants, and none of the replica's.

@@ -42,3 +42,11 @@ can see it.
 - We expected `COPY` to be the cheap way to insert. At the bank's pace it cost 3.6 cores against 3.0, for its round trips.
 - `TRUNCATE` cannot be replayed as it is: an older snapshot saw an empty table.
 - The trial had no crashes in it. It shows that the layout is fast and that reads are whole, and nothing about recovery.
+
+## Approximate indexes
+
+The manual has the main cases. These are the finer ones.
+
+A GIN index, or one of an extension's access method such as pgvector's HNSW, is built only on the current rows, also if it is declared; older versions are scanned. If the source has
+pgvector, the replica also gets `hnsw.iterative_scan = strict_order`, so that a search goes on past rows that are not yet published, up to
+`hnsw.max_scan_tuples` of them. Those rows are in the index's graph, so a search may miss other near rows than it does on the source.

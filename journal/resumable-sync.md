@@ -65,3 +65,12 @@ small tables seemed to take them all. The node that ran the sync peaked at 376 M
 - A table that was truncated ten times a second aborted every attempt at a rebuild (`RebuildTest`). Now a small table that is altered during the sync
   is closed, and resynced through the queues. A table of more than 8 pieces still aborts the attempt, but only that table starts again.
 - Building a copy from another copy of its shard is parallel and shows its progress, but cannot be resumed: `_tm_from` holds real LSNs there, so it cannot hold `ctid`s.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+After a crash of Tidemark or of either database, finished pieces and indexes are kept. The source scans those pieces once more,
+and sends only the rows that have changed. A table starts again if it was rewritten or altered; all do after a failover or a
+restore of the source. A small table that is truncated or altered during the sync stays closed to readers until it has been
+resynced, which needs a moment in which it is left alone. A copy that is built from a peer starts over if it is interrupted.

@@ -106,3 +106,34 @@ full disk, and libpq does not try the next host after that error. So this behavi
 ## The status and an old disk
 A new gate reported whatever LSN the server had, even from an old disk, and so did `tidemark status` without a gate. If we stored the highest LSN in ZooKeeper, it would either lag behind what readers see or slow
 publishing down. The status now follows the same rule as reads: it gives an LSN only from a server that has proved that it has all that was published, and `null` until then.
+
+## The exact rules for readers
+
+The manual has the main cases. These are the finer ones.
+
+- A new table or column is published only once every head that the gate can reach has it, so a spare head raises 40001 for it too.
+  A head that has just stopped answering delays such a change, and so the consistent LSN, for up to 3 s.
+- Likewise, a dropped table keeps its name on every head until the drop is published. The active head drops it just before it
+  publishes, and a spare afterwards. On a spare, the old name of a renamed table raises 40001 until the rename is published.
+- A head's schema can be ahead of its consistent LSN, for example after a shard has returned with an old disk. The tables that
+  differ between the two then raise 40001 until the LSN has caught up, and all others are answered.
+- A copy can lack the published tables: when it returns with an old disk, or when it has just been built with an earlier or a
+  later schema. It then refuses the head's connections (08001), even while no gate runs. Once the gate knows, the head moves to
+  another copy, or refuses all new reads with 40001 until that copy has the published schema. To make this work, each reader's
+  session reconnects to the shards after a table is created or dropped, or its columns change.
+- A database that holds another shard, or belongs to another replicator, refuses the head's connections in the same way.
+- A look-up by the whole key touches one shard. `tidemark.consistent_lsn()` also touches shard 0. Joins are computed on
+  the head, also of tables on one shard. So are aggregates, unless you fan them out. A `LIMIT` is applied
+  on the head, which fetches 5,000 rows at a time, from one shard after another: a read turns `enable_async_append` off for its transaction.
+- A cursor that first reaches a shard inside a savepoint fails with 34000 after `ROLLBACK TO`.
+- `age`, `AT TIME ZONE` and [a few others](bugs/shards-computed-a-condition-in-their-own-time-zone.md) are `STABLE` on a head, so that they follow the reader's settings.
+  [A cast of a column](bugs/a-head-lost-the-implicit-casts-of-a-condition.md) is computed on the head too, and from PostgreSQL 17 on [a JSON path](bugs/shards-computed-a-json-path-in-their-own-time-zone.md).
+- A shard that is behind, or has already removed row versions that a snapshot needs, raises 40001, even if no row matches.
+- When a copy is lost, the reads that are under way on it fail. If it is only frozen, some hang for 30 s, or without end on a head with PostgreSQL 15 or 16, [so give the client a timeout](failover-times.md#copies).
+  Such a session cannot be terminated. If it holds up a schema change, the site waits; with `on-closed-table = "continue"`, the head closes the tables that have changed until it has ended, and the others go on.
+  If they are more than a thirtieth of the head's `max_locks_per_transaction` times `max_connections`, the site waits.
+- While a placeholder has a table's name on a head, as then or for a moment in a schema change, `GRANT`, `REVOKE` and DDL that uses it raise 40001. So they do on a view that is newer than
+  their transaction's snapshot. The head has event triggers for that, and so has a single server if Tidemark's role is a superuser.
+- Each session on a head keeps a connection to a copy of every shard that it has read. So the gate sets the head database's `CONNECTION LIMIT` to the
+  smallest copy's `max_connections`, less its reserved ones, `apply.connections` and 20. A lower limit of your own stays. A superuser's session beyond the limit can log in, but gets 53300 when it reads.
+- The gate keeps one connection to the active head for each copy, to see whether the head reaches it, and one that reads every shard as a reader does.

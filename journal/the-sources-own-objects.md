@@ -37,3 +37,36 @@ In return Tidemark trusts its own types in a schema that it does not own.
 - If DDL fires no event trigger, a check or a unique flag stays until the definitions are read again. The planner may count on it meanwhile. A dropped index goes at once, by the catalog.
 - A role whose memberships differ between the two servers is refused where that changes its policies. Row versions go by the source's memberships instead.
 - Users' indexes are kept in the database, so they do not outlast an empty disk.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+| On the source | On the replica |
+|---|---|
+| Tables, columns, `NOT NULL`, defaults, identities, checks, foreign keys, comments, storage parameters, statistics targets and objects | The same. Constraints are valid without a scan, and no row is checked against them |
+| Owners of tables, sequences and schemas; privileges on tables, columns, views and sequences | The same. If an owner is missing here, or has members that it lacks on the source, a stand-in has its tables |
+| Primary keys, unique constraints and indexes | The same, under their names. A new one on a table over 256 kB is built in the background, and so comes later, as does a foreign key or a view that needs it |
+| Row security | The same policies. A role gets 42501 if one that applies to it is not carried, or if its memberships or `BYPASSRLS` here would give it other rows than on the source |
+| Row security or grants on columns anywhere in a partitioned table | Only the source's grants count for its tables |
+| Views and routines | Carried |
+| Materialized views | Made without rows, and again if their definition or owner changes. Their owner can `REFRESH` them on the replica |
+| Sequences | Their values follow within about a second for each thousand sequences, and belong to no snapshot. `nextval` and `setval` raise 25006, as on a standby |
+| Partitions | The same, if the key is of plain columns of common built-in types, and no range of text under another collation than `C`. Outside UTF8, text can only be listed. Otherwise they inherit from an empty table, a query scans them all, and they have no foreign keys |
+| Generated columns | Plain columns where the WAL has their values. A virtual one is stored on a server before 18, and before 17 a new expression costs a resync. A stored one that the replica computes is not proven again after an upgrade of the server's libraries |
+
+| A role that is | May |
+|---|---|
+| Anyone | Not write to a replicated table or alter it, and not publish it. A logical slot in the database gets whole transactions, and has one process write them while it exists |
+| The table's owner | Vacuum and analyze it. Create and drop indexes of its own, `CONCURRENTLY`, not unique, and with built-in functions only. That takes `SET default_transaction_read_only = off`, and `CREATE` on the schema |
+| The owner of a view, routine or sequence | Refresh a materialized view. Not alter, replace, drop or grant any of them |
+| A superuser | Also grant, comment, and add statistics and other indexes that are not unique |
+
+If a row does not fit an index of yours, the row wins: your indexes on that table are built again, and the one that fails waits in `tidemark_data.users_index` with the reason, until the next start.
+Autovacuum keeps statistics and the visibility map up. Tidemark analyzes a parent once a tenth of its rows are in partitions that have been analyzed since.
+
+A read raises 40001 if the server has not yet proved since its start that it is current, if the table is closed, or if the snapshot is older than
+a change to the table that it would see wrongly. So it does, once, in an open transaction whose statement uses a function or schema that has just been changed.
+`tidemark.consistent_lsn()` and `wait_for_lsn()` work as in the other layout.
+
+Until the server has proved that, `pg_stats` raises 40001 as well, and so does a name that does not exist. A superuser is answered in both cases.

@@ -39,3 +39,24 @@ event trigger made the user's own command fail. The trigger now writes a descrip
 
 On PostgreSQL 15, best of 12 runs in one session on a busy machine, planning and execution: `column.sql` for one column takes 0.11 and 0.03 ms
 (it was 0.03 and 0.01), and `types.sql` for one domain 1.1 and 0.7 ms (0.7 and 0.3). In a session's first use, planning takes 1.1 ms (0.5) and 4.8 ms (2.2).
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+- **A value without a UTF-8 form**, such as byte `0x81` in `WIN1252` or invalid UTF-8 in `SQL_ASCII`, closes its table. The table
+  opens by itself once the value has been corrected on the source. Such bytes in a table's or column's name or in a generated
+  column make the table unsupported; in an enum's label or an index they become the character `0x1A`, and a promotion leaves out,
+  and lists, a definition that contains them. Capture converts the text of such a source, so a row that is not all ASCII counts
+  twice towards the limit below.
+- **Large values** are sent in fragments. One change must fit in 45% of the heap that capture has for buffers, as text: with the usual 512 MB, that is
+  230 MB of text or 115 MB of `bytea`. Under `FULL` the old row counts too. A row's smaller values may take 16 MB together. A
+  larger row closes its table until it is shortened or deleted, or `TIDEMARK_OPTS=-Xmx4g` gives more. A change of
+  the heap counts for the rows that are written after it; at an earlier row that no longer fits, capture stops and names the heap that it needs. A row's text cannot exceed PostgreSQL's 1 GB. Later commits wait behind it.
+- A range over text without a collation of its own orders its bounds by the replica's locale. Under another one, a value may be refused, which
+  closes its table. A multirange is sorted and merged as it is read in, so its tables are closed unless the replica has the source's
+  encoding, locale and version of that collation.
+
+A type of an extension that the replica's server lacks, or that Tidemark's role may not install, is not kept as text: its tables are closed until
+the extension is there, and `check` says so. If a type of your own on the replica has the name of an extension's type, the tables that use it are closed until you
+rename or drop yours.

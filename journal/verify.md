@@ -67,3 +67,21 @@ again at a later LSN. `VerifyTest` failed on it. `verify` now detects a change t
 One table at a time left three of the four jobs idle, at 50 ms a table. Now `--jobs` tables are compared at once, and a semaphore for each server keeps its number of queries as it was.
 `verify --rows` of `core`'s 508 tables still took about 16 s on a busy machine. The check that a table was not altered read the catalog rows of every user's type, four times for each table, so its time grew with the square of the tables.
 It now follows only that table's types. Neither change was timed by itself.
+
+## The exact rules
+
+The manual has the main cases. These are the finer ones.
+
+Tidemark has to be running. `verify` needs a free replication slot and walsender for a moment, and first waits for the source's
+open transactions to end. It then holds a snapshot on the source and each copy until it is done, which delays their vacuuming
+like any long query. Values are compared by the hash of their text, and
+only keys leave the servers; a table without a key is compared as a multiset, and its rows are shown whole.
+Each value in a copy's B-tree and hash indexes is looked up once, and its GIN, GiST and SP-GiST indexes are scanned for rows that they lack.
+What it cannot read in full is listed under "Not checked in full" (`unread` in the JSON), and makes the result `incomplete`: an index of those
+three kinds or BRIN, one that the planner passes over if Tidemark's role is no superuser, and a column of an accepted `tsquery` or `seg`. `--rows` leaves those out. `xml` and `xml[]` are compared by their stored text.
+
+1. **The definitions:** the list of tables and parents, their names, columns and types, and each parent's members, from the source's own catalogs.
+2. **The stored rows** of each table on every copy. On shards they are read once more, to see that each lies where a head would look for it.
+3. **What readers get:** each table's and parent's view, on the site's server or its active head, has to have those columns, and exactly
+   the rows that are stored for its members. So every table is read three times on the replica, and on shards all its rows pass through the head.
+   `--copy` with single copies leaves the head out. A spare head has to have the active one's definitions.

@@ -26,13 +26,13 @@ def load():
 def check_all_are_told():
     """Every bug is in the index. One that is open or unavoidable has a case, and is among the known issues."""
     index = Path("journal/bugs/README.md").read_text()
-    told = Path("README.md").read_text()
+    told = Path("README.md").read_text() + Path("docs/known-issues.md").read_text().replace("(../journal/", "(journal/")
     for entry in set(Path("journal/bugs").glob("*.md")) - {Path("journal/bugs/README.md")}:
         is_open = entry.read_text().splitlines()[2].startswith(("Open.", "Unavoidable."))
         if f"({entry.name})" not in index:
             sys.exit(f"{entry} is not in journal/bugs/README.md")
         if is_open and (f"({entry})" not in told or entry.stem not in (bug.entry for bug in BUGS.values())):
-            sys.exit(f"{entry} is open, and lacks a case or a link in README.md")
+            sys.exit(f"{entry} is open, and lacks a case or a link in README.md or docs/known-issues.md")
 
 
 def run_here(name):

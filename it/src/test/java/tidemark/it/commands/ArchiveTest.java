@@ -152,7 +152,7 @@ class ArchiveTest {
   @SideBySide
   @Test
   void everyCommandHasAnExampleAndIsInTheReferenceWithAllItsOptions() throws IOException {
-    String reference = Files.readString(release.resolve("docs/reference/settings.md"));
+    String reference = Files.readString(release.resolve("docs/reference/commands.md"));
     List<String> commands = matches("(?m)^  ([a-z]+) {2,}[A-Z]", shell(link + " --help", 0));
 
     assertThat(shell(link + " --version", 0))

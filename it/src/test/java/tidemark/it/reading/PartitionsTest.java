@@ -201,7 +201,7 @@ class PartitionsTest {
       statement.execute("BEGIN READ WRITE; " + drop + "COMMIT");
       Matcher example =
           Pattern.compile("```sql\n([^`]*tidemark.create_index[^`]*)```")
-              .matcher(Files.readString(Path.of("..", "docs", "reading", "reports.md")));
+              .matcher(Files.readString(Path.of("..", "docs", "reading", "own-objects.md")));
       assertThat(example.find()).isTrue();
       statement.execute(example.group(1).replaceFirst("'btree [^']*'", "'btree (amount)'"));
       eventually(

@@ -30,12 +30,12 @@ FROM (
      ARRAY(
        SELECT c.oid::regclass::text FROM ({selected}) chosen JOIN pg_class c USING (oid)
        WHERE json_array_length({read_limits}) > 0 ORDER BY 1),
-     'The same holds for their parents, partitions and children. See "Row security and column grants" in docs/operating/security.md.'),
-    ('materialized views are not carried to the replica, nor are the views that read them',
+     'The same holds for their parents, partitions and children. See "Row security and column grants" in docs/reading/reports.md.'),
+    ('the rows of materialized views are not replicated',
      ARRAY(
        SELECT oid::regclass::text FROM pg_class
        WHERE relkind = 'm' AND relnamespace::regnamespace::text !~ '^tidemark_' ORDER BY 1),
-     'Create and refresh them there yourself.'),
+     'Refresh them on the replica. With the layout "versions", create them there first, and the views that read them.'),
     ('tables that belong to an extension are not replicated',
      ARRAY(
        SELECT c.oid::regclass::text FROM pg_depend JOIN pg_class c ON c.oid = objid
