@@ -84,3 +84,23 @@ When the gate's node is frozen, noticing took 1.06 s and the new term 0.3. The o
 - A heartbeat that was first seen after ZooKeeper's election began the wait for silence again, for 1.2 s.
 - That election also failed the wait for the lead, which closed the spare's decoder just before it was needed.
 - We expected the decoder to be most of a takeover. At a small load the warm one gained nothing: 4.0 s for 4.1, on saturated cores. All the rest was cold code, too.
+
+## Details that the manual leaves out
+
+### Warm spares
+
+They need no setting. Capture and the gate go to different nodes where they can, and avoid the node that leads ZooKeeper.
+
+| Role | What a spare does | What that costs |
+|---|---|---|
+| Capture | One spare, the *heir*, decodes the WAL a moment behind the leader. It goes on from there, also amid a large transaction | One more stream of the WAL, and one of `max_wal_senders`, if four are free. It has no slot, and holds nothing back on the source. It keeps up to 33 MB of open transactions' rows |
+| Apply, for real tables | It prepares 64 MB of batches that are committed already, and throws them away. The site keeps its node when another returns | A session on the replica meanwhile, and reads of the queues |
+
+The heir logs *this spare has caught up with capture*, or why it cannot follow. A takeover is an ordinary start of capture, which reads open transactions again, if:
+
+- the walsender decodes, or the heir has yet to catch up;
+- a large open transaction has changed a schema, truncated a table, or written a value above 64 kB;
+- the queues do not have those rows of an open transaction that the heir expects.
+
+At the bank's load on real tables, a lost node has cost 1.9 to 2.8 s of lag, and its return up to 0.9 s (the method).
+On the layout `versions`, a node that returns gets its share of the channels back, and all workers of its copies restart.

@@ -53,3 +53,17 @@ Stacks sampled every 20 ms showed these. They were timed only together.
 With all of that, a drain of `core` on 32 quiet cores showed its first commit after **2.9 s, where it had been 4.2.** That is one run, at a tenth of the size, and the earlier figure is from another machine of the kind.
 
 Picocli's classes are too old for an archive, and take 0.15 s.
+
+## Details that the manual leaves out
+
+### The archive of classes
+
+Ten seconds after its start, a node has another process archive the classes that it has loaded. Later starts and commands map that archive, which halves a restart on Java 25.
+Older releases of Java gain less. It is made again when Java or Tidemark has changed, or many more classes are in use.
+
+| | |
+|---|---|
+| Where | `~/.cache/tidemark`, or under `XDG_CACHE_HOME`. `TIDEMARK_CACHE` names another folder; if it is empty, there is no archive |
+| Cost | About 15 s of a core at the lowest priority, 500 MB of memory meanwhile, and 110 MB of disk. The three newest are kept, and the folder can be removed at any time |
+| Not made | With less than 2 GB of memory |
+| Not used | If the folder or the one above it belongs to another user, or others may write there; if the archive is damaged (remove the folder to get a new one); if `TIDEMARK_OPTS` names an archive or an AOT cache of your own |

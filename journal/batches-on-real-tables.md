@@ -127,3 +127,29 @@ A row of `core` costs the replica 14 µs, so 16 workers that never waited would 
 
 **What stands in the way** is that workers idle for half of the time: while the leader receives a job, stores positions and commits, and at each job's end. The next steps would be
 a `write` that returns at once, so that the next job's transfer and the positions overlap the workers, and fewer workers than the default of 24.
+
+## Details that the manual leaves out
+
+### Batches
+
+One apply node writes all channels of the site, in one transaction after another. So they are always in step, and a lock on one row stops all of them while the queues go on filling.
+The status names the first channel that has rows for the locked table. `apply.connections` is the most background workers that a transaction uses, and [more than 16](../extension/README.md#settings) only while rows come from the disk.
+A batch is written while its frames are on their way to the queues. If the gate has not passed it within 0.5 s, as at a pause, it is rolled back. A backlog takes about 50 MB of the server's dynamic shared memory.
+
+A transaction of more than 2 MB is written while it is open on the source, if the decoder sends it then. Up to three are, each with two more connections and up to 16 more workers. One of them gives way to a transaction of eight times its size.
+Meanwhile vacuum on the replica keeps dead rows, as it does on the source.
+
+| If that transaction | Then |
+|---|---|
+| Rolls back to a savepoint | The replica rolls back to one of its own, and writes again what lay between the two |
+| Loses its connection, or is in the way of another commit | It is written again from its start. After four times it waits until it has grown, or commits |
+| Creates, empties or rewrites a table, or adds columns to one that has a key | Its later rows are written too, for up to 128 such tables and 500 statements. No reader waits before the commit |
+| Changes rows of a table that it has rewritten or otherwise altered, or has a value over 2 MB or a new key for a row with a TOASTed value | That channel's changes from there on wait for the commit, and all channels' from its next schema change on |
+| Sends nothing for ten minutes | It is rolled back on the replica, and written when it sends more or commits |
+
+The log says why such a transaction is written again, and how much of it had been written at its commit. Later commits wait for the rest.
+
+Two promises are weaker than in the other layout:
+
+- A site that waits for closed tables does so only until the queues reach `queue.cap`. It then goes on, and the closed tables raise 40001 until they are resynced.
+- A server that restarts behind a backlog has to apply up to 256 MB of the source's WAL before it answers. If applying is held up, as by a table that has failed on a site that waits, it raises 40001 until that ends.

@@ -42,3 +42,14 @@ A black-box fault test killed capture while 5 million rows were being streamed. 
 returns nothing until it is done. Nothing on the source shows this beforehand: by its bytes and its transaction ids, such a backlog can look like the bank's.
 But the previous capture knew, so it now records that in ZooKeeper, and the next one goes straight to a walsender. A large transaction that begins
 while no capture is running still costs that one try.
+
+## Details that the manual leaves out
+
+### A backlog
+
+One walsender is slow to work off a backlog. When more than 64 MB of WAL are waiting at the start, or more than 256 MB for five
+seconds later on, up to four more sessions decode it in parallel. Each takes a core of the source, a temporary replication slot
+(two are always left free) and a temporary file of roughly 100 MB, until the backlog is read. A transaction of more than 16 MB is
+left to the walsender. When capture starts again behind such a transaction, the source decodes it twice:
+once to show that it was not restored, and once for the queues. One more session ends a decoder that `CREATE INDEX CONCURRENTLY` waits for. `decoders = 0` turns this off. See
+the journal.

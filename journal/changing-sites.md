@@ -124,3 +124,63 @@ Not tried: `reload --stopped` on only some of several nodes, and two commands at
 - `--like` first copied the grants to `PUBLIC` that the installation makes, and waited for views that a head does not have.
 - The scenario first compared whole tables with the moving source, which `core`'s oracle allows only at rest. It reported wrong answers that were none.
 - Nodes knew each other by a database in common. After 1, 4 and 3 shards they have none, so the record keeps the first addresses.
+
+## Details that the manual leaves out
+
+### What is checked
+
+A reload changes nothing, and exits with 2, if:
+
+- a new database fails `tidemark check`, is in use already, or refuses the login of a running node that needs it;
+- a new site's number of shards does not divide the plan's buckets. The error names the `tidemark replan` that makes it fit;
+- a site's shards would change, or a shard would lose its last copy that is following;
+- the file lacks a site that has not been retired;
+- a node would change its address. Give the node at the new address a new name.
+
+### Grants and indexes
+
+A new site gets the source's views, grants and indexes by itself. `--like` adds those that you made at another site:
+
+```sh
+tidemark reload --config tidemark.toml --like east=west
+```
+
+The command waits until `east` is open. It then repeats `west`'s grants of `SELECT`, `EXECUTE` and `USAGE` on replicated and carried objects, and its declared indexes. You can interrupt it, and run it again at any time.
+Create the roles on the new servers first, or it refuses. Your own tables and views, default privileges, `CONNECT` rights and `pg_hba.conf` are not copied.
+
+### Retiring a site
+
+`tidemark retire SITE` takes three steps. If it is interrupted, run it again.
+
+1. It waits until every other site that answers readers has reached the site's LSN.
+2. It takes the site out. The site stops advancing, and still answers. A node that only applied to it exits.
+3. Once the others have reached its last LSN, the site refuses all readers with SQLSTATE 40001, for good.
+
+So a reader that is sent away finds no older state at those sites. One that was down or being filled is not waited for, and may open with an older state; there readers have to carry their LSN.
+Drop the databases when you like. The site may stay in the file; it comes back at a reload only if all its databases are empty again.
+
+The command refuses if no other site answers, if this site has a cut-off that no other has, or if it is the only site with no closed table. A site that was filled from the source has none of the earlier cut-offs.
+A site that is down or has been promoted can be retired too. A promoted database is not touched, and neither is one that another Tidemark has by now.
+For a server that does not answer, the others have to reach the gate's LSN, since it may have shown that much. The site is then taken out, but the command exits with 1:
+if the server was only cut off, it still answers at its last LSN. Repeat the command when it is back, or make sure that it stays down. A database that has been dropped counts as closed.
+
+If the first site has been promoted, `resync --all` makes the next site the first, and records that as a reload does.
+
+### Files and passwords
+
+Until the first `reload`, `retire` or `nodes` command, each node takes the sites and nodes from its configuration file. From then on they are in a record, which ZooKeeper and every data directory keep.
+A node that was down takes a change up when it returns. If its file differs from the record at a start:
+
+| The file | `run` | A cluster's node |
+|---|---|---|
+| Has the sites and nodes that it had when the two last agreed | Goes by the record, and logs the difference | The same |
+| Has been edited since | Takes the edit up, as `reload --stopped` would | Exits with 2, and names the command that makes the change. It first asks ZooKeeper, for at most 60 s, whether one has |
+| Has a site again that `retire` has closed, and that is not empty | Exits with 2 | The same |
+
+So reload soon after you edit a cluster's file: a node that restarts in between stays down until you have. A node with a new data directory goes by the record.
+
+The record holds no password. A node uses the login in its own file, which it reads again at each reload. For a database that its file lacks, it uses the recorded user and its `~/.pgpass`.
+So copy the file to every node before you reload, if it has new passwords. A command on a machine without a data directory goes by its file alone.
+
+If the nodes cannot start with the recorded sites, as after all servers have moved, start the servers, and run `tidemark reload --stopped` on each node's machine.
+A site that the file lacks is then taken out, but goes on answering at its last LSN until `tidemark retire` closes it.

@@ -77,7 +77,7 @@ Someone who had written none of them read each, and rule 74. Nothing was run. `K
 | `tables-check/commands.py`, `switchover` | It waits for a background index before the first dump | As strict, but that wait has no limit |
 | The same | It leaves out the site's lines with `pg_catalog.lo_` | **Laxer.** The seal rightly changes the privileges of those functions, but any other change to them passes too |
 | The same | `verify --rows` in place of `verify` | **Laxer:** no index is checked after a switchover and its migrations. It should run the full `verify`, and allow only the GiST index's `incomplete`. It has since been made that strict, and passes. It is not in the suite |
-| The promise check, rule 74 | It asks for the late `setval` only if the final LSN is past it | Right: the manual promises only one [before a promoted commit](../docs/operating/promotion.md#sequences). The LSN is read one round trip after the `setval`, so a final LSN within that is promised and not asked. The record does not say when the question was skipped |
+| The promise check, rule 74 | It asks for the late `setval` only if the final LSN is past it | Right: the manual promises only one [before a promoted commit](../docs/operating/lost-source.md#sequences). The LSN is read one round trip after the `setval`, so a final LSN within that is promised and not asked. The record does not say when the question was skipped |
 
 ## Two reads of a table that was being dropped
 `SchemaChangesUnderLoadTest` and `ManyPartitionsTest.aDumpRestores…` each failed once, by the same race. A dropped table's storage goes about a second after its commit, and both listed the storage tables and then read them.

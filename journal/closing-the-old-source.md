@@ -27,3 +27,27 @@ The last was chosen. It removes about 500 lines, and the watch: writes stop for 
 - The `xmin` of the row in `pg_database` tells whose stop it is, and that nobody has opened the database in between. It is read before the commit, so a commit whose answer is lost can be undone too.
 - The stop commits locally. A commit that waits for a standby outlives a kill, and would close the source whenever the standby came back. The next commit, which marks the end of the WAL, waits for both.
 - A session with Tidemark's role and an `application_name` of Tidemark's is spared. Whoever has that role can open the database anyway.
+
+## Details that the manual leaves out
+
+### How the source is stopped
+
+From the database `postgres`, or else `template1`, the command runs `ALTER DATABASE ... ALLOW_CONNECTIONS false` on the source, which keeps superusers out too. Then it ends the
+database's sessions and background workers, except Tidemark's own and replication connections that are streaming. One statement in another database undoes it:
+
+```sql
+ALTER DATABASE ledger ALLOW_CONNECTIONS true;
+```
+
+Tidemark's role has to be a superuser, or to own the database and be in `pg_signal_backend` and `pg_read_all_stats`. The command refuses, with nothing changed, if it is not, if the database has
+prepared transactions or an enabled subscription, or if a superuser is connected whom the role may not disconnect.
+
+| What happens | The source |
+|---|---|
+| A table needs a resync at the stop | Is opened until that is done, and closed again |
+| A failure, Ctrl-C or SIGTERM before step 2 | Is opened again |
+| `kill -9` before step 2 | Stays closed. `promote` prints the statement that opens it; run that, and promote again |
+| Anything from step 2 on | Stays closed. If it is opened before the promoted database takes writes, the promotion resumes only with `--source-lost`. If it cannot be asked, the report does not claim to have all rows |
+
+**Run `tidemark destroy` afterwards**, since the slot retains WAL. It drops the slot, and leaves the source closed with Tidemark's other objects inside. If you open it again,
+`tidemark destroy --source URI` removes those.

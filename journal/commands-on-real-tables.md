@@ -80,3 +80,24 @@ So the scenario refused `--layout tables` until `nextval` did; [the stop has bee
 
 44 cases that had once shown a loss or a wrong failover on `versions` were run on real tables, before those had the source's owners and constraints. 43 pass; one of them only in a second run, since its node had been told to stop in the first, by nothing in the case.
 The other is [open on both layouts](bugs/waiting-for-an-lsn-from-before-an-offset-times-out.md).
+
+## Details that the manual leaves out
+
+### Commands
+
+| Command | On real tables |
+|---|---|
+| `verify` | Has the gate end a batch at the LSN of the source's snapshot, so it needs `--config` or `--data-dir` unless the source is idle. The site stands still for that moment, and never longer than 3 s |
+| `export` | Holds one snapshot to its end, so vacuum keeps dead rows that long. It fails if the source alters or empties a table that it has yet to read |
+| `promote` | Stops applying, sets the sequences, and makes what was held back. Tables, views and routines stay the objects that they are, and no table is rewritten. The promoted database needs no library, but the command does |
+| `switchover` | The old source becomes a site of real tables in place. If its server lacks the library it gets the layout `versions`, the command says so, and the way back restores the site's own |
+
+A promotion differs in these cases:
+
+| Case | On real tables |
+|---|---|
+| The site waits for a closed table, and the source is lost | It cannot go back, so it applies past the closing only once `--without-table` names each such table. Their last whole rows are then gone |
+| A table is being resynced on request, and the source is lost | It has its rows from before, with all changes since |
+| The site is being filled anew | It has no former state, and cannot be promoted until the sync ends |
+| The source is lost, and the definitions lack some of its DDL | Unique indexes other than the key are built again, before their table takes writes |
+| The replica has a partitioned table only by inheritance | The parent is made anew. Your own views on it raise 42P01 until you create them again |

@@ -33,3 +33,30 @@ Pagila (its schema of December 2022) was promoted to one server and to three sha
 
 ## A rough edge
 Whether an unlogged table has rows is judged by the size of its file, which needs no privilege and runs no code. So one whose rows were all deleted counts as having some, until it is vacuumed.
+
+## Details that the manual leaves out
+
+### A planned promotion equals the source
+
+Once the source is closed, the command copies what the WAL does not carry: **large objects**, with their owners, privileges and comments, and **the rows of unlogged tables**. That needs a superuser on the replica,
+and writes stay stopped meanwhile. It also reads the database's settings that change answers, such as its time zone, once more.
+
+For anything else in which the result would differ, it refuses before it stops the source, and prints the line for `accept` that names just that. `--accept ENTRY` does the same.
+
+```toml
+accept = ["without:table public.drafts", "without:the stored rows of materialized view public.month_end"]
+```
+
+| It refuses for | When |
+|---|---|
+| Large objects | The source's role may not select from `pg_largeobject`; the replica lacks one of their roles, or has an object with one of their numbers |
+| An unlogged table's rows | It is excluded, cannot be read in full, is a partition or a child, or has a generated column, or a type other than an enum or a plain built-in one |
+| An excluded table, a foreign table, the rows and sequences of an extension | Always |
+| A materialized view with rows | Always. It is refreshed, and so may get other rows than the source has stored |
+| The database's owner | It is neither a superuser nor Tidemark's role, and the replica's database has another. Run `ALTER DATABASE ... OWNER TO` there first; after `--source-lost`, do so unasked |
+| A definition that is never made | Always |
+| A grant or policy | The replica lacks its role |
+| Ordinary roles' functions, views and rules | Tidemark's role on the replica cannot act as every owner |
+| What needs any of these, such as a view on an excluded table | Always |
+
+Some definitions fail only when they are made. The database then takes writes, but the command ends with 1. Remove the cause or accept it, and run it again.

@@ -45,3 +45,30 @@ On the server the cost follows the change. In Java each change still copies and 
 - **A new column gave an older snapshot XX000** if a partition two levels down was still leaving. The whole tree's marks are now finished first.
 - **The status blamed a slow batch while the site waited for a closed table,** once another table's resync had lifted the gate's hold. No batch had committed the closure, so the gate now asks capture. The fuzzer found it.
 - **A resync in place did not prove a virtual column again,** so a table reopened although the source's stop words had been edited. Emptying a table now repeats the check, as creating one does.
+
+## Details that the manual leaves out
+
+### Schema changes
+
+A schema change commits together with its rows, and with the LSN that publishes them.
+
+| Change | Readers of the table | An older snapshot |
+|---|---|---|
+| A new partition; detaching or dropping one | Are not waited for, unless a new one comes beside a default partition | Reads the parent as it was, until a second partition leaves it. It gets 40001 if one leaves beside a default partition, or comes beside one that has had rows |
+| `DROP TABLE`; a `TRUNCATE` or a requested resync with up to 8 MB before and after | Are not waited for | Finds no table; sees the old rows |
+| A larger one, a rename, any change to columns, turning row security on or off | Are waited for, and ended after `apply.evict-after` | Gets 40001 |
+| A new owner, default, check, key or policy; dropping a check, a policy or a parent's index | The same | Reads on |
+
+Attaching a table and `SET NOT NULL` read no rows. An index that the new partition lacks is built in the background, and its parent's is invalid until then.
+So is the first key of a table over 8 MB, and the index by which Tidemark finds the rows of a large new table without one. If an update or delete comes before that is done,
+the index is built at once, while all tables wait. Prepared statements are not ended when a type is replaced.
+When the source replaces a function that an index calls, that index is built again in the background.
+While a site waits for a closed table, it tries the batch again from time to time, and each try can end readers of the tables that it changes.
+
+A table's new rows are written into its next **generation**, a hidden table with the same indexes, while readers get the present one. It takes over in the transaction that publishes them,
+so the table needs room twice. That happens for `CREATE TABLE AS`, a rewrite, a large load behind `TRUNCATE` or `CREATE TABLE`, and a requested resync.
+During such a resync the table goes on following the source, though `status`, `verify`, `export` and `wait --whole` count it as closed. Any other resync empties the table in place. If the site waits for it and it is over 8 MB, its readers wait too.
+
+Your views, indexes and grants stay through all of that, unless the table is **replaced**. That happens if a column gets another type and a view of yours uses it or the rows are not in the WAL, or if a view of yours keeps a column from being dropped.
+The new table keeps your grants and indexes, but your views on it raise 40001 until you create them again. So it is with every table after `resync --all` or a rebuild,
+which keep none of the old rows meanwhile. A first sync that is interrupted keeps each range of pages in which the source has changed or deleted no row since.

@@ -102,3 +102,102 @@ worst lag of each is in a table that the documents no longer have.
 - The runs on 18 also had one peak outside these events, of 1.8 s with physical decoding and 1.0 s with logical. It was not traced; the
   client's start, which creates three tables, is the likely cause.
 - Not measured: thousands of tables (all layouts are read again each time), and a handover during the batch.
+
+## Details that the manual leaves out
+
+### The choice of decoder
+
+Either the source decodes its WAL, in one walsender with `pgoutput`, or capture streams the physical WAL and decodes it itself.
+What each achieves is measured beside a standby.
+
+| `decoding` | Who decodes |
+|---|---|
+| `"auto"` (the default) | As `"physical"` if `pg_hba.conf` lets Tidemark's role in for `replication`, and every replicated column's type can be printed. Otherwise the walsender |
+| `"physical"` | Capture. The walsender takes over for what capture cannot decode |
+| `"logical"` | The walsender |
+
+Tidemark has been checked against the releases up to 15.20, 16.16, 17.12, 18.7 and 19.0. With `"auto"`, a later minor release first gets a trial: the walsender stays at work
+until the physical decoder has agreed with it on 100 consecutive commits with changes, in every row. The result is kept across restarts and failovers. At a difference the trial starts again
+after a pause, and none of the physical decoder's rows has been used. `"physical"` does without the trial. An unknown major release, record or flag is never decoded.
+
+The setting may change at any restart. `tidemark check` tries the stream, and says which decoder it will be and why:
+
+```
+$ tidemark check --decoding auto --source ... --replica ...
+Decoder logical. In table public.t, the type isbn13 has no printer.
+```
+
+With `"auto"`, the login is tried once for each connection to the source, so restart capture after changing `pg_hba.conf`. Types are looked at again every minute.
+`status` has a line such as `Decoder physical: ...`, and so have its JSON and the metrics.
+Unless `decoding` is `"logical"`, a source that is left to the walsender gets a warning from `check` and `status`, and raises `TidemarkDecoderFallback`.
+
+### Physical decoding
+
+Capture streams the WAL as a standby does, follows the catalogs in it, and prints each row as `pgoutput` would. One thread reads the records, up to four
+are started to print rows and find their channels when they pile up, and one orders the commits into frames. A transaction is passed on while it is open once it has 1 MB.
+Such a one also brings the rows of `CREATE TABLE AS` and of rewrites, which `pgoutput` leaves out.
+
+**The stream carries every database of the server,** including excluded tables and password hashes. Capture neither stores nor logs
+those, but protect the capture nodes as you would a standby.
+
+| It needs | |
+|---|---|
+| Release | PostgreSQL 15 to 19, on 64-bit little-endian Linux with 8 kB blocks |
+| Database | UTF8; tables of the `heap` access method; [types that Tidemark can print](printing-values.md#left-to-the-walsender) |
+| Rights | None beyond logical decoding's. From 16 on, `GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot()` makes handovers and failovers shorter; `tidemark grants` includes it |
+| Connections | Three more ordinary sessions, and two of `max_wal_senders`; for moments, three. With fewer free, the walsender stays at work. If there is room, a fourth session and a slot for the slot's copy |
+| Network | Twice the WAL, or once beside a keeper. A second stream [checks the first](bugs/a-revert-spliced-the-physical-stream.md), unless that is a backlog. That is done once for each flush of frames, just before it, and adds a round trip to a commit's way, or **a second with `log_replication_commands`**. Under load it connects anew about every 1.5 s |
+
+Where any of this is missing, or a hosted service refuses the stream, the walsender stays at work and `status` says why.
+
+#### Handovers
+
+A change of decoder loses and repeats no commit. Transactions that are open are sent again.
+
+1. Every stream starts a walsender, which takes the slot. The physical decoder reads the WAL from the slot's `restart_lsn`, and takes over once it has caught up.
+   If it has stored catalogs, capture waits up to 30 s for it and takes nothing from the walsender.
+2. While it is at work, the logical slot is advanced in SQL, with pauses of 1 to 5 s. Each advance rereads the WAL from `restart_lsn`.
+   So while an open transaction, in any database, keeps over 64 MB, the pause is 100 times the last advance and at least 15 s, unless `idle_replication_slot_timeout` is set. **The slot shows as inactive** most of the time. If something drops it, capture
+   hands over, and makes it again from a temporary copy, `tidemark_..._second_spare_PID`. The initial sync keeps one too. That needs two free slots, and a capture that keeps running, so let clean-up jobs spare `tidemark_*` all the same.
+   To be rid of the slot, stop Tidemark and run `tidemark destroy`. The reader is `tidemark physical SLOT` in `pg_stat_replication`.
+3. If it gives up, a new walsender goes on from the last commit.
+4. It tries again when the walsender has passed the cause, after a pause of 0.1 s. The pause doubles up to a minute while it keeps giving up.
+
+| Event | What happens |
+|---|---|
+| DDL | No handover |
+| A row with a type that cannot be printed, or too large | A handover. If such rows are frequent, the walsender does nearly all the work |
+| `synchronized_standby_slots` | The decoder waits for those standbys, and hands over if one is silent for 5 s. It obeys a new setting within 0.2 s |
+| The source restarts or fails over; capture fails over | A new stream, with the usual checks. After a promotion the walsender stays until `restart_lsn` has passed the fork |
+
+A new walsender has to reread the WAL from `restart_lsn`. That took 0.4 to 0.7 s on 18 at 5,000 transactions a second, and 1 to 2 s
+on 15 at 10,000. An open transaction holds `restart_lsn` back, so **a handover during a large batch makes the source decode all of the batch so far.**
+
+#### Memory
+
+Every buffer of the decoder has [a limit](physical-decoder.md#decisions) (`WalDecoderMemoryTest`): 32 MB for the rows of open transactions, 32 MB for TOAST values
+that await their row, and 4 MB for rows on their way to capture, with at most three times that in text.
+
+A row may have 100 MB of text, or a fifth of the buffers' heap; a `bytea` counts twice. Its TOAST values beyond 8 MB wait in an unnamed file in the data directory, if that has 1 GB free beyond `queue.reserve`, and otherwise may take 16 MB in all.
+So may the old row of a table with `REPLICA IDENTITY FULL`, which the WAL has in one record. Another database's rows may have any size.
+
+#### The audit
+
+Before the slot is advanced, a sample of up to 10,000 events is compared with what `pg_logical_slot_peek_binary_changes` gives for the same
+commits. No commit waits for that. Samples are at least 2 s apart, and spaced so that the source spends about 2% of a core on them. A difference turns the physical decoder
+off, closes the tables concerned until they are resynced, and raises `TidemarkDecoderMismatch`.
+It stays off across restarts and failovers, until capture has once been started with `decoding = "logical"`.
+
+#### What is not done
+
+- The decoder is trusted for its tests. The audit finds a wrong row only after it has been published, and only if it is in a sample.
+  It leaves out large transactions and new storage, and pauses while one is open and around DDL. `tidemark verify` covers those.
+- If capture dies in the moment after a difference is found, the finding or the closing of its tables can be lost.
+- A trial sees only the types and kinds of record that its 100 commits have. While it lasts, on a quiet source for long, the walsender's limits apply.
+- The WAL is never read from a standby.
+- After a restart of capture, a large transaction that is open is decoded and queued again from its beginning, and later commits wait for that. A warm spare goes on with it.
+- **A transaction with millions of savepoints can stall replication.** Above a million that are open in the replicated database, or above four million in one transaction of any, the physical decoder gives up. Before 17 the walsender then takes quadratic time once their rows
+  exceed 1 GB, unless `logical_decoding_work_mem` is higher. A loop with an `EXCEPTION` block makes
+  one savepoint for each turn, so commit it in pieces.
+- The status page and `tidemark.status` on the replica do not show the decoder.
+- No real hosted service has been tried; the test of a refusal uses a proxy.

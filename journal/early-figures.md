@@ -217,7 +217,7 @@ a badly disturbed host: in Tidemark's turn the source committed only 21,436 tx/s
 `./tidemark bench --source postgres --phases copy`: the initial sync of 50 million rows, in seconds until they can be read. On
 `00a9759`, Tidemark took 30.8 and **34.8**, and one subscription 80.7 and **82.7**. That commit's bench opened a new connection
 each time it polled the subscription, but not when it polled Tidemark, which flatters Tidemark by an amount that was not measured.
-The tables belong to the superuser; [reading as another owner](../docs/operating/security.md#other-peoples-code) has not been timed.
+The tables belong to the superuser; [reading as another owner](../SECURITY.md#other-peoples-code) has not been timed.
 
 [Earlier](resumable-sync.md#speed), as the first run on a fresh virtual machine, Tidemark took 62 s, and was only 1.3
 to 1.5 times as fast. The likely reason is that the host allocates each page of memory when it is first touched. So before
@@ -264,7 +264,7 @@ they are back to normal, and stay there. The 18.5 s are the batch, the 10.7 s a 
 the accounts, and the 10.2 s the stall of 10 s.
 
 ### Aggregates over shards
-On earlier code, by [fan-out](../docs/operating/cluster.md#adding-up-over-all-shards): 4 million rows under 2,000 tx/s, each shard pinned to one core of a busy machine.
+On earlier code, by [fan-out](../docs/reading/shards.md#adding-up-over-all-shards): 4 million rows under 2,000 tx/s, each shard pinned to one core of a busy machine.
 Medians of nine in ms, from two runs of [`FanOut.java`](experiments/readers/FanOut.java); the second ran out of time before one shard. All answers equalled the view's.
 
 | Shards | 1 | 2 | 4 | 8 |

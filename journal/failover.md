@@ -91,3 +91,32 @@ still hang** until the client's own timeout, so the goal of 0.5 s is missed for 
 A first start still needs all three ZooKeeper servers. Two empty servers cannot tell a first start from the case in which one of them has lost
 its disk and the other had never joined. The same is true of two that restart with old transaction logs ([old disks](old-disks.md)).
 Losing a machine that is both the gate and ZooKeeper's leader adds the time of a ZooKeeper election; that was not measured.
+
+## Details that the manual leaves out
+
+### When a leader is replaced
+
+A gate or capture leader is replaced at once if its link closes and its port refuses a new one. Otherwise it has to be silent for 1 s, both in ZooKeeper and to its spare, or for 0.6 s if
+its heartbeats have been on time for 10 to 20 s. A leader that loses only its connection to ZooKeeper stays the leader.
+
+### The faults of the scenario
+
+[Their costs](fault-costs.md#on-one-machine) were measured before the first release.
+
+| Fault | How it is made |
+|---|---|
+| `kill`, `pause` | `SIGKILL`, `SIGSTOP`, for at least 4 s (10 s at full size). For `site`, of the second site's server |
+| `cut` | Proxies stop forwarding traffic. A bookie keeps its connection to ZooKeeper. Capture, gate and apply nodes lose ZooKeeper and their links to other nodes, but keep the queues and databases, where they could do harm |
+| `one-way` | The same proxies hold back only what the machine sends |
+| `half-cut` | A cut from Tidemark's nodes alone. Heads still reach the copy; readers still reach the head, and the head reaches the copies |
+| `head-cut` | A cut from the heads alone |
+| `slow-disk` | PostgreSQL sleeps 100 ms before each flush of its WAL. A bookie's answers are delayed by the same time |
+| `full-disk` | Every write to a file fails (it needs `prlimit`). For the queues, see `throttle disk` and `FullDiskTest` |
+| `old-disk`, `empty-disk` | The machine returns with an image of its data directory from some seconds before, or with an empty one |
+| `given-up` | A copy stays dead until the frames that it needs are trimmed |
+| `rolling` | Each machine of the role is stopped cleanly and started again, in turn |
+| `capture-half-cut`, `gate-half-cut`, `apply-half-cut` | The node loses the source or the copies, and nothing else. The link stays cut until the lag is gone |
+| `capture-slow-link`, `head-slow-link` | The same with a link that passes 32 kB every 300 ms |
+| `nodes-rolling`, `restart-beside-dead`, `two-return`, `node-replaced` | On three nodes with all roles: each restarts in turn; one restarts while another is dead; all is killed, and one node stays dead; a dead node is replaced under a new name |
+| `blackout` | Each ZooKeeper server is paused, then two at once; then gate, head and a copy together; then everything is killed |
+| `queue-last-witness` | Of the two bookies that acknowledged some frames, one returns with an old disk and the other is cut off, while capture restarts. Capture must wait, not drop them |

@@ -118,7 +118,7 @@ This was the changelog of `c980b8b9`. It compares that commit with `59a5d1f1`, a
 - [`--decoding physical`](../docs/operating/decoding.md#physical-decoding), a second opinion: capture also decodes the source's physical WAL itself, and
   compares every commit with `pgoutput`'s. `status`, the metrics and a new alert report on it.
 - A table that cannot be replicated is closed (SQLSTATE 40001) while the others go on. `status`, `/readyz`, the metrics and `wait` name it,
-  and a site can be set to [wait instead](../docs/operating/monitoring.md#a-site-that-waits).
+  and a site can be set to [wait instead](../docs/operating/closed-tables.md#a-site-that-waits).
 - `include` and `exclude` can be changed while Tidemark runs.
 - `tidemark resync --all` copies every table again in place, also after a lost replication slot.
 - Sources without a true superuser, as [hosted services](../docs/operating/source.md#hosted-services) have them.

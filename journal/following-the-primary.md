@@ -28,3 +28,38 @@ The variant `source-failover`, with three nodes and 500 transfers a second, foll
 That release of Patroni writes no `dbname` into `primary_conninfo`, so PostgreSQL 17's own synchronization of slots was not tried with it.
 
 Commands have no watch, and still wait `connect_timeout` for a silent first host.
+
+## Details that the manual leaves out
+
+### Failover
+
+From PostgreSQL 17 on, Tidemark makes its slot with `failover`. The rest is PostgreSQL's usual set-up:
+
+```
+# on the primary
+synchronized_standby_slots = 'standby1'
+
+# on the standby
+primary_slot_name = 'standby1'
+primary_conninfo = 'host=db1 dbname=ledger ...'   # with a dbname
+hot_standby_feedback = on
+sync_replication_slots = on
+```
+
+The standby is ready once its `pg_replication_slots` shows Tidemark's slot as `synced` and not `temporary`. Give Tidemark an
+address that follows the primary, or the addresses of both servers: `postgresql://tidemark@db1:5432,db2:5432/ledger`. It takes the
+first that is a primary, so fence the old one. A database that is read-only by default is used only if no host is writable. Capture and gate nodes keep asking all listed hosts. They leave one that has been
+silent for 1.5 s as soon as another is a primary on a newer timeline. Behind a single address, a silent server is abandoned after 30 s.
+
+**Patroni drops replication slots that it does not know,** when it restarts the server. Put `ignore_slots: [{type: logical, plugin: pgoutput}]` into
+`patronictl edit-config`. `check` reminds you of that.
+
+**`synchronized_standby_slots` is what makes a failover safe.** The primary then sends Tidemark nothing that the standby has not
+flushed. So the standby's lag is added to the replica's, and while the standby is down the replica stands still, with a warning in
+`status`. Clear the setting on a standby that you promote, if it names slots that are not there. Without the setting a failover
+works only if the standby happened to have all that Tidemark had read.
+
+`synchronous_standby_names` must name its standbys, which may be Tidemark's keepers. If it matches `tidemark capture`, as `'*'` does, the source would take Tidemark for
+one. So `check` refuses that, and capture stops until the setting is changed. While the setting is not empty, Tidemark's slot passes an LSN only once
+all transactions that were open there have ended, since one may wait for a standby. Tidemark's own commits wait for none, except those of a planned promotion,
+which does not begin while a synchronous standby is missing.

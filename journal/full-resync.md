@@ -33,3 +33,30 @@ Both were reasoned through; the second was built.
 
 With 300,000 rows and a writer, we had a slot invalidated by `max_slot_wal_keep_size`, then made three requests, with up to three `kill -9` during each sync. On
 one server 249 reads were answered and 493 got 40001; on two shards, 83 and 786. None was wrong, went backward or got another error (one run each).
+
+## Details that the manual leaves out
+
+### Copying all tables again
+
+```sh
+tidemark resync --all      # asks first; --yes does not. --no-wait returns once it has been asked for
+```
+
+This command recovers from every stop in the table above except the last, from a dropped publication or event trigger, and from
+lost queues. It replaces the slot and Tidemark's other objects on the source, empties the queues, and repeats the initial sync
+into the existing databases.
+
+| | |
+|---|---|
+| Readers | Get 40001, or on a server that has not been emptied yet its old state. A transaction that is still open 5 s after its server was emptied is ended |
+| The consistent LSN | Never moves backward. If a restored source's WAL ends below the position of the replica or the queues, the command refuses, and says how to advance the source's WAL position. It cannot if [those were restored too](bugs/lsn-goes-back-when-everything-is-restored.md) |
+| Which copies | All that Tidemark last ran with. To keep one, take it out of the file and start `run` again first |
+| If the source is restored meanwhile | The first copies follow it. Another copy that holds what it has lost is [left as it is](bugs/a-restore-during-a-resync-overwrote-the-second-site.md), until the command is repeated |
+| What stays | Grants, and your own tables, types, functions and views. A table or column is recognised by its name: one that was renamed while Tidemark could not follow counts as dropped and created, and a name that now belongs to another table or column loses its grants. Your own indexes on Tidemark's storage are made again, as after any resync, but not as unique ones, nor if they call a function of yours |
+| If Tidemark is stopped | The command runs the nodes itself until it is done, if all of them are on this machine. Otherwise it returns at once, and the resync is done when they start |
+| If anything is killed | The resync resumes when Tidemark runs again. The request is stored on the replica, so it does not have to be repeated |
+| If the source is lost meanwhile | Each copy keeps its former state until the new one is published, and `tidemark promote --source-lost` goes back to that |
+| What it needs | Room on each copy for its rows twice. The same source database, an answer from the first-listed copy of each shard, and no pause in force. If Tidemark is stopped and the slot is lost, only a command that waits learns of a pause; any other leaves its request for `resume`. Nothing is discarded unless the source passes the checks of a first start. Like a first start, it waits for the source's open transactions |
+
+With `--json` it prints `done`, and the `lsn` of the new initial sync. If the data directory is lost, name the databases with
+`--config FILE`.

@@ -56,7 +56,7 @@ The versions are pinned because a replica on 18 mostly ends in the first finding
 | A head could not give a view the name that a type had had | It renamed views before it retired types | Names are claimed last |
 | A head denied a renamed table a moment before the LSN of the rename | It changed its views in one transaction, and published in the next | One transaction does both, unless the head has a table in quarantine or drops more tables than one transaction can lock |
 | `verify` called a parent with an unlogged partition different | Only the replica counts that partition as a member | It is called closed |
-| The replica stood still during an open `ALTER TYPE` of a composite | PostgreSQL's walsender locks the type to print a value | None; [documented](../docs/operating/schema-changes.md#what-holds-the-replica). The status does not name the lock |
+| The replica stood still during an open `ALTER TYPE` of a composite | PostgreSQL's walsender locks the type to print a value | None; [documented](schema-changes.md#what-holds-the-replica). The status does not name the lock |
 
 ## Old snapshots, and DDL that the first version did not draw
 

@@ -35,3 +35,22 @@ From the fence until the tables take writes, on PostgreSQL 15, with the three sh
 | Three million, in three tables with a key and one more index each. Two million are copied | Six connections, on four cores of an overloaded machine; two runs | 11.4 and 11.8 |
 
 The tables' hashes equalled the source's in the run that compared them. The rows go into tables that have their indexes. Dropping those and building them afterwards may be faster for large tables, and was not tried.
+
+## Details that the manual leaves out
+
+### What a sharded replica becomes
+
+**One ordinary database.** The most advanced copy of each shard is brought to the final LSN. The first of them that has room becomes the
+primary, and the others' rows are copied into it before step 5. The command names it before it asks, and so does the report's `write_to`.
+**Point your clients there:** every head raises 40001 with that address, and the heads and the other copies are read-only by default.
+
+- **Room.** The primary needs disk space for the other shards' tables and indexes, and as much again for WAL, up to `max_wal_size`. If no shard has that, the command
+  refuses before it stops the source or fences anything. It asks by running `df` on the server, so without a superuser or `pg_execute_server_program`
+  it only prints how much is needed. If the disk fills all the same, enlarge it and run the command again.
+- **Time.** No table can be read or written until all rows are there (figures). An interrupted command copies only the tables that are missing.
+- **The primary's server** needs the source's roles and extensions, your clients in its `pg_hba.conf`, and a standby of its own: the other copies are no longer kept up to date.
+- **What you made or granted on a head stays there,** and is listed. Your own tables there can still be read and dumped.
+- **The other shards** keep their rows in schema `tidemark_data`, and can be dropped once the command has finished, unless the report names a table on one.
+  That happens only for a closed table's rows that could not be added to the primary's.
+
+A site with **one** shard behind a head is promoted in the same way, with nothing to copy.

@@ -52,3 +52,20 @@ a member of Tidemark's role, and so has nothing to gain. That is true of every s
 The tests have to imitate a hosted service, but stock PostgreSQL has no way to grant `CREATE EVENT TRIGGER`. A superuser with its flags hidden would have passed every other check too, and so proved little.
 `HostedService` is instead a plain role behind a proxy, which passes that one statement to a superuser's function and makes the role the owner of the result. So the triggers'
 functions run without a superuser's rights, as they would on RDS. The role's rights follow RDS's documentation; the real service was not tried.
+
+## Details that the manual leaves out
+
+### Leaving
+
+`tidemark destroy` lists and removes the slot, the publication, the event triggers, their schema and functions, and the replica
+identity that was given to tables without a key. With the last replicator in the database, the schema that `tidemark grants` made
+goes too; `--keep-grants` keeps it for a new start. Roles and their rights stay. If the command is interrupted, run it again.
+Only a superuser's installation gives back an identity `USING INDEX`. Any other leaves `FULL`, and prints the statement for the table's owner to run.
+
+| What is gone | Command |
+|---|---|
+| Nothing, or the replica | `tidemark destroy --data-dir DIR`, or `--config FILE` for a cluster. On a cluster's other machines, repeat it for their data directories |
+| The data directory | `tidemark destroy --config FILE` or `--source URI`. If the source has several replicators, it lists them; give `--source` and `--slot NAME` |
+| The source | Delete the data directories |
+
+With `--json` it prints `from_source`, `folders` and the `others` that stay. The list and the question go to standard error.

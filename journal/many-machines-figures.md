@@ -11,7 +11,7 @@ equal to the source's.
 | p99 at most 250 ms at ten times the bank's load | 177, 178 and 190 ms with skewed keys, 186 with uniform ones. On disturbed machines, 390 to 1,977 | Met, **on quiet machines only** |
 | The [failure goals](fault-costs.md) at that peak | Met for a head, the gate and capture. A bookie and a copy took just over 0.5 s, a ZooKeeper server 2.4 s; a reader went 5.2 s without an answer | **Partly** |
 | 70% of linear throughput from 10 to 100 machines | 77% | Met, in one run |
-| No process does work for every channel in every tick | The gate uses 0.9 cores for 50 machines and 1.1 for 99 | Met, by [longer report intervals](../docs/operating/sizing.md#rounds) |
+| No process does work for every channel in every tick | The gate uses 0.9 cores for 50 machines and 1.1 for 99 | Met, by [longer report intervals](#rounds) |
 | 1,000 channels within twice the lag of 40 | p99 83 to 164 ms against 106 to 131 | Met |
 | Aggregates faster with more shards | 4 to 5 times as fast on 10 shards as on one; no faster on 30 | Up to 10 shards |
 

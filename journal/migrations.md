@@ -104,3 +104,67 @@ The record of a site's active head gains `copies`, which the first gate fills in
 - A site that waits was expected to have deferred views whenever a table is closed. It stops *before* that commit, and applies it only once resynced rows arrive.
   The test needs two closed tables, of which one is resynced.
 - `check` at first said "All is in order" of a hosted source whose administrator had not yet run the new grants. It now reports what the start would refuse.
+
+## Details that the manual leaves out
+
+### During an upgrade
+
+| Meanwhile | |
+|---|---|
+| A single server | Answers readers at its last consistent LSN. A query may wait while its table's view is made again. Cut-offs and pins give 40001 until the upgrade has ended |
+| From format 5 | A site raises 40001 from its first new LSN until it has applied what the source had written by the upgrade, since the definitions of that stretch are unknown |
+| A long report | Is ended after `apply.evict-after` if it holds such a view, as in a schema change |
+| A head | May refuse with 40001, as whenever no gate runs |
+| The source | Retains its WAL. None of its tables is locked |
+
+A replica with 1,000 tables takes 8 s, on four cores (measured).
+Views keep their OIDs, their grants, and whatever users have built on them. They keep `security_barrier` too; other options that were set by hand are reset. The grants on Tidemark's own objects are made again.
+
+### If something is in the way
+
+Before it changes anything, a capture or gate node checks that it would run. Up to then, the old release can simply be started again.
+
+| | What happens |
+|---|---|
+| The new release refuses the set-up, or lacks the grants of step 3 | It exits with 2, says why, and has changed nothing |
+| A capture or gate node of the old release still answers | The new nodes wait, and name it in their logs |
+| Another old node is left, or returns | It is refused by ZooKeeper's state, the copies and the other nodes, and its log says so |
+| A table's view cannot be replaced, since someone has taken over its schema, say, or renamed its column | It keeps its old definition and goes on answering, and the log names it. Remove the cause, and `tidemark resync` that table |
+| A node is killed amid the upgrade | The next start, or another node, resumes it |
+| The source, a copy or a head is down | The rest is upgraded, and that server when it returns. What only it could have told is refused only then |
+| A copy or the source comes back from a backup of the old format | It is upgraded then |
+| The old release has begun to promote a site, or has stopped the source for that | The site is left alone. Finish with the old release's `promote`, and its `destroy` |
+
+On an installation that has not been upgraded yet:
+
+| Command | |
+|---|---|
+| `check`, `plan`, `grants`, `destroy` | Work, and upgrade nothing |
+| `status`, `wait` | Work while no node runs. A gate of the old release is refused |
+| `verify`, `resync`, a planned `promote` | Say to start the new release first |
+| `promote --source-lost` | Asks, upgrades the site's servers and the stopped nodes on this machine, and promotes |
+
+Prefer the old release's own `promote` if it is at hand: it can make more of the DDL that came after its last reading of the definitions.
+If the replica has a partition from that time, this release refuses before it upgrades anything. If only the queues have it, it refuses after the
+upgrade and before the fence.
+
+### Formats
+
+`tidemark --version` prints what a release writes and reads.
+
+| Format | What it covers | Read | Written | An older one is |
+|---|---|---|---|---|
+| `message` | The links between nodes, and from commands to the gate | 8 | 8 | Refused |
+| `frame` | What is in the queues, and staged on copies | 5 to 8 | 8 | Read as it is |
+| `state` | The values in ZooKeeper; the objects on the source, and their reports in its WAL | 5 to 8 | 8 | Upgraded; reports are read as they are |
+| `layout` | Tidemark's tables, functions and views on copies and heads | 5 to 8 | 8 | Upgraded |
+| `folder` | A data directory | 5 to 8 | 8 | Upgraded |
+
+Format 5 is that of the first release, commit `c980b8b9`, format 6 that of `c97154d8`, and format 7 that of `04c07c65`. What an earlier build has made cannot be upgraded: `destroy` it with that build, and
+sync again. Format 8 is not released yet, so one development build need not open what another has made. A newer format is refused:
+
+```
+ERROR: the data directory /var/lib/tidemark/data is from a newer release of Tidemark
+DETAIL: The folder format is 9, and this release reads 5 to 8.
+HINT: Use that release: an upgrade cannot be undone. See docs/operating/upgrading.md.
+```

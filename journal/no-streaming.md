@@ -42,3 +42,16 @@ At first the 600,000 savepoints had not arrived after four minutes on 15. Before
 
 A limit of 1 GB for every walsender ended that too, but would let any large batch take that much of a small source's memory. So `DecodingMemory` raises it only when `pg_stat_replication_slots` shows some 10,000 savepoints of up to 32 kB. A first limit of 4 kB left 100,000 savepoints of 5 kB stalled, as an independent test found.
 The walsender is replaced for that, and again when the transaction has ended. `SilentRollbackTest.veryManySavepointsGetMemoryUntilTheirCommit` shows the first.
+
+## Details that the manual leaves out
+
+### Large transactions
+
+A walsender sends each transaction at its commit, since PostgreSQL can leave out rows when it streams an open one. Only the physical decoder has a large transaction
+written while it is open. Under the walsender:
+
+| | |
+|---|---|
+| Lag | Later commits wait until the transaction has been sent and applied: 7 s for 2 million short rows. Nothing waits while it is open |
+| The source's disk | What exceeds `logical_decoding_work_mem` is kept in `pg_replslot` until then: somewhat more than the transaction's WAL. The second decoding can need that twice more |
+| The source's memory | Before 17, spilling very many savepoints takes quadratic time. Capture notices that, and replaces the walsender with one that has four times the `logical_decoding_work_mem`, up to 1 GB, until that transaction has ended |

@@ -65,4 +65,4 @@ would take time in proportion to the schema, and would miss a `GRANT`. An event 
 starts inside another.
 
 ## Left open
-See [security](../docs/operating/security.md#other-peoples-code).
+See [security](../SECURITY.md#other-peoples-code).

@@ -234,7 +234,7 @@ On 32 cores (AMD EPYC) that other work overloaded. So the time limits were doubl
 | 20. Everything catches up by itself | In the abandoned pass, [every head closed a table with an array of a user's type](bugs/an-array-of-a-users-type-closed-its-table.md), so no site ever opened. Fixed before `85d8c47a` |
 | 22. A restarted server answers within 5 s | [A replica that restarted together with `run`](bugs/restarted-machine-stays-closed-while-the-source-is-down.md) took 17 to 23 s, four times |
 | 43. No statement waits on the source | [An index build waited for `verify`](bugs/index-build-waits-for-a-sync-that-is-reading.md), for up to 84 s. The check ended that `verify` unfinished, after 120 s |
-| 74. A promoted sequence is past every value that was given | The check asked too much, and has been corrected. `--source-lost` [missed a `setval` of the source's last 0.3 s](#a-setval-after-the-last-promoted-commit). It came after the last promoted commit, and [a promotion covers only those before](../docs/operating/promotion.md#sequences) |
+| 74. A promoted sequence is past every value that was given | The check asked too much, and has been corrected. `--source-lost` [missed a `setval` of the source's last 0.3 s](#a-setval-after-the-last-promoted-commit). It came after the last promoted commit, and [a promotion covers only those before](../docs/operating/lost-source.md#sequences) |
 
 - **Held:** 2 to 7, 9 to 11, 13 to 18, 21, 23 to 28, 30, 32, 33, 35 to 37, 39, 42, 44, 46 to 53, 56, 57, 59, 60 and 65. So did 20, in both finished passes.
 - **Not exercised:** 19, 29, 31, 34, 38, 40, 41, 45, 58, 62, 66 and 72, most of which need another timetable.
@@ -272,7 +272,7 @@ Whether a server without a peer would recover is not known. The next step is to 
 `cluster` on `85d8c47a`; promise 74. The last promoted commit has the time 17:05:12.734. The check called `setval` between 12.758 and 12.883, and killed the source at 13.042.
 The promoted sequence went on from below that value. No row had taken it.
 
-[The manual](../docs/operating/promotion.md#sequences) promises a `setval` only if it came before a promoted commit. The check demands it in any case, and gives capture about 0.15 s, whatever `--slack` is.
+[The manual](../docs/operating/lost-source.md#sequences) promises a `setval` only if it came before a promoted commit. The check demands it in any case, and gives capture about 0.15 s, whatever `--slack` is.
 So the check asks for more than the manual. The breach counts for that pass. No replica can know of a `setval` that never left the source, so the check now demands it only if the commit after it was promoted.
 
 ## On `8d57c05e`
@@ -434,9 +434,9 @@ differed one transaction earlier.
 |---|---|---|
 | `532143f8` | **Queued frames could not be read.** The node that led gate and capture was frozen for 6 s, 6 s after another had been. All three bookies then denied having entries of the new capture's ledgers, and both sites stood still for eight minutes, through further kills and partitions. The stall ended after a node restarted with an old disk. No read was wrong. `resync --all` was run 12 s later, and the pass went on from there | Fixed in `04b45fe`: [bookies had removed live ledgers](stale-zookeeper-reads.md). Only the freezes were repeated on that code: 24 freezes and 3 kills, 63,476 reads, none wrong, no such stall, at most 6.2 s of lag at the main site |
 | `04b45fe` | In that run the second site fell two minutes behind before it caught up. In 69 answers, the status did not name a table that refused readers there; none of them reported health | The status [now names such a table](bugs/status-does-not-name-a-table-that-refuses.md) |
-| `532143f8` | A second site that is cut off reopens within 3 s after its head or its copy restarts. If both restart together, it refuses readers until the partition ends (21.7 and 19.3 s). After a power loss of everything it took 9.5 s | Open; [the conditions](../docs/operating/cluster.md#a-server-that-restarts) are documented |
+| `532143f8` | A second site that is cut off reopens within 3 s after its head or its copy restarts. If both restart together, it refuses readers until the partition ends (21.7 and 19.3 s). After a power loss of everything it took 9.5 s | Open; [the conditions](who-vouches.md#a-server-that-restarts) are documented |
 | All | While one shard is stalled and another has passed a schema change, that table raises 40001 for the whole stall, and the status does not name it. A new gate's first answers name no closed table, and under a backlog the list can be several seconds late | Fixed: [the refusal](bugs/changed-table-refuses-while-another-shard-is-stalled.md), [the status](bugs/status-does-not-name-a-table-that-refuses.md) and [a new gate's](bugs/new-gate-does-not-yet-name-a-table-that-refuses.md). Open for [a table that was renamed or resynced](bugs/renamed-table-refuses-while-another-shard-is-stalled.md) |
-| All | An emptied server gives 3F000 or 42P01 until the gate has reached it: usually for 1 to 3 s, and 24 s during a `resync --all`. An old one denies newer tables. `tidemark.consistent_lsn()` always failed first, [as documented](../docs/operating/cluster.md#reading). With both emptied, `run` started before its replica and exited, so the replica denied all tables for 76 s until `run` was started again | [The denial](bugs/server-denies-a-name-that-exists.md) is open. Fixed: [during `resync --all`](bugs/emptied-head-denied-tables-during-a-full-resync.md), and [the exit](bugs/run-exited-if-it-started-before-its-databases.md) |
+| All | An emptied server gives 3F000 or 42P01 until the gate has reached it: usually for 1 to 3 s, and 24 s during a `resync --all`. An old one denies newer tables. `tidemark.consistent_lsn()` always failed first, [as documented](../docs/reading/shards.md). With both emptied, `run` started before its replica and exited, so the replica denied all tables for 76 s until `run` was started again | [The denial](bugs/server-denies-a-name-that-exists.md) is open. Fixed: [during `resync --all`](bugs/emptied-head-denied-tables-during-a-full-resync.md), and [the exit](bugs/run-exited-if-it-started-before-its-databases.md) |
 | `54de3553` | **Building a copy from its peer never finished under DDL.** The build's locks held up each schema change on the live copy for 5 s, which then ended the build. The site fell three minutes behind, and later refused readers until the run was abandoned | Fixed: the build gives way, and falls back to the source. Not seen on `532143f8` |
 | `0f2cce18` | After a restart, or a change of head, a site refused readers until its backlog was applied: up to 142 s | Fixed: on `532143f8`, a change of head alone cost 3 s at most |
 | `0f2cce18` | `pause` reported `reached` while the second site was 47 s short of that LSN | It now [waits for every site](../docs/reference/commands.md#pause), and fails if one is not there |
@@ -488,7 +488,7 @@ would have differed one transaction earlier.
 | `wait` shows your own writes | 9,755 of the reads | Held |
 | `pause` holds one LSN | 7,473 reads in five pauses, also across a lost gate | Held |
 | A healthy status means fresh data | Of 52,961 answers of `/status` and `/readyz`, none reported health while readers were 4 s behind or refused | Held |
-| Errors can be retried | All were 40001 or of class 08 or 57, except for timeouts, `fan_out` once a promotion removes it, and [names that a server cannot know yet](../docs/operating/cluster.md#reading). A table was reported not to exist 52 times while it did exist; the three of these errors that were printed came from a head with a full disk. Some 26,600 times that error was right, because the table had been dropped. Two errors at the time of the promotions are unexplained | **Not fully shown** |
+| Errors can be retried | All were 40001 or of class 08 or 57, except for timeouts, `fan_out` once a promotion removes it, and [names that a server cannot know yet](../docs/reading/shards.md). A table was reported not to exist 52 times while it did exist; the three of these errors that were printed came from a head with a full disk. Some 26,600 times that error was right, because the table had been dropped. Two errors at the time of the promotions are unexplained | **Not fully shown** |
 | Planned promotion loses nothing | The second site, under load, in 7 s. It had every commit; a key, a check, a foreign key and the sequence worked | Held |
 | `--source-lost` is whole, and not below any read | Shards in 10 s, a single-server replica in 9 s. Five commits were above the final LSN | Held |
 | Failover times | [faults.md](fault-costs.md) | **Missed** then for a copy, a bookie's slow disk, and capture from PostgreSQL; [measured again since](fault-costs.md#the-failover-goals) |

@@ -65,3 +65,22 @@ with 40001, and at the end the tables equalled the source's.
 
 A damaged copy is not repaired from another copy of its
 shard, which would spare the source and the other sites.
+
+## Details that the manual leaves out
+
+### When the replica fails on a table
+
+If a copy or a head rejects a table's rows, or cannot make a schema change to it, that server closes the table by itself
+(*quarantine*): its changes are skipped from that commit on. The site waits before that commit; if it goes on, the table and its
+parents raise 40001. `status` and the log give the server's error. The same holds in the initial sync, though `check` refuses what it can foresee.
+
+| Cause | What happens |
+|---|---|
+| A row that should exist does not; someone has changed or dropped the storage | The table is resynced at once |
+| The replica rejects a row, such as one that fills its page | The table is resynced, and closes again while the cause lasts. The pause between resyncs doubles from 2 s to a minute, or to 20 times the duration of a resync. `tidemark resync TABLE` does not wait for that pause |
+| An index cannot be built, or its expression fails on a row | The replica does without that index, and the log says so. The table stays open, unless a reader holds it for over a second |
+| The table cannot be created: a function or collation is missing, or a type's name is taken | A closed placeholder takes its place. Tidemark tries every 1 to 15 s whether the table can be created, and only then resyncs it. A failure on a head needs no resync |
+| The table's own name is taken by something of yours | Your table, view, sequence, index or type is renamed to `displaced_OID_name`, and the server logs a warning. If it is a table or view of a role with Tidemark's rights, and no superuser owns the source's table, that table gives 55000, and the status warns, until you rename or drop yours. A planned promotion refuses meanwhile, and one after a loss leaves that table until you promote again. If Tidemark's role may not do that, the server waits before that commit until you have. So it does if that role may not create in the table's schema |
+
+If only some shards have failed, a query that needs none of them is still answered, and correctly. A head moves to a copy that still has the table. A resync closes the table on
+every site for as long as it takes, also on those that did not fail. A promotion leaves out a table that is in quarantine.

@@ -43,3 +43,36 @@ The cost is that we build rollover, trimming and recovery of the ledger chains o
 - ZooKeeper would not start after a power loss, because its first snapshot had never been synced.
 - With a bookie down, the client logged 6.8 million lines in about 40 s.
 - BookKeeper's p99 of about 50 ms was not explained. Rollover, trimming, fencing and catch-up reads were not in the trial.
+
+## Details that the manual leaves out
+
+### Beside an existing ZooKeeper and BookKeeper
+
+With this section no node has the role `coordination` or `queue`, and the nodes keep nothing durable on their own disks.
+
+```toml
+[existing]
+zookeeper = "zk1:2181,zk2:2181,zk3:2181/bank"                 # the state is kept in /bank/tidemark
+bookkeeper = "zk+hierarchical://zk1:2181;zk2:2181/ledgers"    # the bookies' metadataServiceUri
+ca = "bank-ca.pem"            # turns on TLS to both, and checks their host names
+certificate = "tidemark.pem"  # with its PKCS #8 key, if they ask for one
+```
+
+Give each replicator a ZooKeeper path of its own. The path also identifies its BookKeeper ledgers, and it touches no others.
+A file with another replica, or a restored backup of it, is refused that path, unless it has a data directory of that replicator or accepts `moved-replica`.
+`check`, `node` and `destroy` refuse a path whose state belongs to none of the file's databases.
+`tidemark destroy` removes both the path and the ledgers. Where an error's hint says to remove the data directories, remove those
+two by hand, or just move to a new path. `queue.copies` is 3 unless you set it. The bookies must answer batch reads; 4.18 and
+ZooKeeper 3.9 are what was tested. SASL and ACLs are not supported. Each start of capture reads the metadata of every ledger in
+that BookKeeper, so avoid sharing one that has millions.
+
+**You must then guard against the failures that Tidemark's embedded servers guard against,** or replication can stop until the queues are
+rebuilt. So that they can be, the source retains its WAL until every site has applied it, as with a replication factor of 1.
+
+| Never | Instead |
+|---|---|
+| Start a bookie from an old disk or a snapshot. It can make a recovery drop acknowledged frames, unnoticed | Decommission it, and add it again empty |
+| Start a ZooKeeper member from an old or empty disk while another is down or behind | Wait until the others are a healthy quorum |
+| Turn off `journalSyncData` or `journalWriteData` | |
+| Let a bookie's disk fill to the last byte. [It can lose what it has acknowledged](full-disks.md), as can, rarely, one that is starved of processor time | Keep room, and treat one that filled as an old disk |
+| Leave a lost bookie's ledgers under-replicated | Run BookKeeper's auto-recovery, with a spare bookie. A ledger that was created while too few bookies were known keeps a replication factor of 2 until it is trimmed |

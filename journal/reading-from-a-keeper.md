@@ -48,3 +48,36 @@ Every test passed, since the walsender is right too. It showed in a log while a 
 `ReadingFromKeepersTest` hangs the keeper's disk, has a decoder read an open transaction of 14 MB from the files, and splices the keeper's stream while capture is killed before its second reading. With the backlog taken from the keeper, one of two runs published the lost row.
 By hand, three like nodes under load had a keeper's walsender ended twelve times, and the database closed. No decoder handed over, four walsenders streamed afterwards, and `verify` found no difference.
 What the two streams fewer save the source, and the lag, have not been measured.
+
+## Details that the manual leaves out
+
+### A keeper's disk
+
+`kept-wal` in the data directory has the WAL from the logical slot's `restart_lsn` on, and readings of the catalogs, without which it could not be decoded. A keeper takes a new reading
+when the slot has moved by 64 MB, with at most 2% of a core of the source. An open transaction, or a capture that is behind, makes the folder grow. Protect it.
+
+| Event | The keeper |
+|---|---|
+| It reaches `keep-wal-cap`, or the disk has less than twice `queue.reserve` free | Drops its oldest WAL and goes on confirming, so that a long transaction can still commit. The source is unprotected until the slot has passed the gap |
+| It returns with an old or empty disk | Confirms nothing until it has caught up. A promotion counts it only then, or if [the replica shows its disk to be current](two-of-three.md). A disk that has lost only its last 0.25 s passes for current |
+| It is gone for good | Leaves nothing on the source, since its slot is temporary |
+
+### Capture on a keeper's node
+
+The physical decoder and a warm spare take the WAL from their own node's keeper, as it arrives. So the source streams to the keepers, and once more for the second reading, which checks what capture has taken.
+Their own connections stay, in the state `startup`. A capture node without a queue reads from the source.
+
+| Event | The decoder |
+|---|---|
+| The keeper is 0.1 to 0.2 s behind, has lost its connection, or is fenced | Streams from the source, and returns once the keeper is well, after a pause of 1 to 16 s. The log says so |
+| It starts again | Takes from the keeper what it had read from there before, and from the source what is new to it |
+
+### When the source changes
+
+| Event | The keepers |
+|---|---|
+| A restart or a crash | Go on, once the source has shown the same last 64 kB of WAL. Capture waits until a majority has compared |
+| A failover | Follow the new timeline. Give the standby the same `synchronous_standby_names` beforehand. WAL that it lacked is saved as raw bytes in `kept-wal/cut-off-LSN` until the next such loss, and is not applied |
+| A restore, the former primary again, or another server | Stop confirming, and capture stops too, since they may have the only copy of acknowledged commits. They keep those, however far the source runs on. `promote --source-lost` saves them, and `resync --all` gives them up |
+| It no longer has the WAL at a keeper's end | That keeper starts over if Tidemark's slot has passed its end. Otherwise it cannot rule out a restore, and stops as for one |
+| A switchover | Follow it. The command refuses while either server's list names a keeper, since a replica's commits would hang. Clear the list, switch over, and set the value that `status` then gives on the new source |

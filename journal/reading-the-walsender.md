@@ -118,3 +118,53 @@ behind for as long as the window takes to fill. So the window now carries 50 MB/
 
 **The reflection into the JDK stays.** Without `TCP_MAXSEG` the window has to be large enough not to stick. In a namespace, one run each, p99 was 74 ms as it is, 821 ms with 64 kB and 12 ms behind, and
 299 ms with 128 kB and 25 ms. The walsender is at its limit there, so single runs prove little, but neither was as good.
+
+## Details that the manual leaves out
+
+### The second decoding
+
+A source that is reverted to a snapshot with its memory could send a mix of two histories. So what a walsender sends is checked before it goes on.
+
+| When | The check | Cost |
+|---|---|---|
+| Usually | The source decodes the WAL again, on the temporary slot `tidemark_..._second_PID`, and capture compares a digest of each transaction | A session and a slot. Up to four decodings a second, each with a few lines in the source's log. Commits wait up to 250 ms and one decoding, which rereads the WAL that the slot keeps |
+| Fewer than two slots are free, or no connection | Capture warns, and replaces its walsender as often. Each passes on only what was flushed before it started | The same lag. Two of `max_wal_senders`, and the slot is inactive for a moment each time, so [a clean-up job can drop it](bugs/without-spare-slots-a-job-can-drop-the-slot-between-two-walsenders.md) |
+| The slot keeps over 64 MB, as beside a large batch | A session polls the source, and only a silence of 0.5 s calls for one of the above | [A quicker revert is missed](bugs/a-revert-can-splice-the-replication-stream.md) |
+| `track_commit_timestamp` is on | Each commit's time is compared as well | A round trip |
+
+### Logical decoding across a network
+
+A walsender sends each message as a packet of its own, and at the bank's load that alone takes more than its core. So above about 30,000 rows a second, capture
+keeps the TCP window full, and the source's kernel combines the messages. That adds 7 ms of lag, or four round
+trips if that is more. It is done up to a round trip of 20 ms, and needs `net.core.rmem_max` on capture's machine to be at least 50 kB for each millisecond.
+
+### Traps in logical decoding
+
+Ways in which clients of PostgreSQL's logical decoding are known to go wrong. `DecodingTraps` and the SQL scripts called *stories*
+(`data/*.sql`) are run by `AnyDataTest`: from 15 to 18 and from 18 to 15, on one server and on shards, with transactions spilled
+and staged.
+
+| Trap | What Tidemark does | Test |
+|---|---|---|
+| Restarting at a commit's LSN replays it | Uses the *end* of the commit record everywhere | `theLastCommitIsNotRepeatedAfterARestart` |
+| Rows share LSNs, and their LSNs go backward | A position is a commit LSN and an ordinal | `rowsArriveInTheOrderOfCommitsWhateverTheirOwnLsns` |
+| A keepalive's LSN may lie before a commit that follows | Takes it only between transactions, and only forward | `theLsnMovesWithoutRowsAndSkipsNoOpenTransaction` |
+| Transactions without published rows are not sent | Moves by keepalives, never by the source's write position | the same |
+| A paused reader is cut off after `wal_sender_timeout` | Goes on answering while throttled | `aThrottledReaderOutlastsTheWalsendersTimeout` |
+| A savepoint's rollback is taken for the transaction's | A walsender sends no rows that were rolled back. From the physical decoder each change carries its savepoint, also when it is staged | `aSavepointsRollbackUndoesOnlyItsOwnRows`, `EarlyWritesTest` |
+| Streaming omits the rollback of a savepoint that was spilled to disk | Asks for no streaming | `SilentRollbackTest` |
+| After DDL that was rolled back to a savepoint, streaming fails, or leaves a table's rows out | The same | `RetriedDdlTest` |
+| A large transaction is sent again, split differently | A new capture attempt (with a new fencing token) discards all that is staged, unless it is a warm spare's and its rows tally with the queues'. Rows that were written early are kept if the new stream begins with the same changes. After a handover they may be written again | `aStreamThatIsSentAgainArrivesOnce`, `EarlyWritesTest` |
+| An abort comes for an unknown transaction | Ignores it | `CaptureTest.anAbortOfATransactionThatItHasNotSeenChangesNothing` |
+| Unchanged large values are left out | Fills them in from the batch or the stored row | stories `keys`, `large` |
+| A key update leaves the old row, or its large values, behind | A delete and an insert, with the values moved between channels and shards | stories `keys`, `large` |
+| Unique and foreign keys order rows across channels | The replica enforces only the key | story `keys` |
+| A deferrable key is no replica identity | Treats the table as keyless | story `identities` |
+| Without a key the source's updates fail; `FULL` cannot match `point` | Sets `FULL` first, and matches exactly one row by its text | story `keyless`, `TablesTest` |
+| Through a root, a partition's `TRUNCATE` and attached rows are not sent | Publishes only the leaves | story `partitions` |
+| Row filters turn updates into inserts; generated columns are left out | Has no filter; publishes or computes those columns | story `generated` |
+| The position moves though the apply failed | Commits both together | `aFailedApplyMovesNoPosition` |
+| The initial sync and the WAL stream overlap, or leave a gap | Copies under the slot's own snapshot | `aTransactionThatSpansTheSlotsCreationArrivesOnce`, `theFourSumsOfPgbenchAreEqualInEveryRead` |
+| Sequences are not in the decoded WAL | Moves them forward at promotion | `PromotionTest` |
+| A slot moves backward, is ahead of Tidemark or is lost; a timeline forks | See source.md | `SourceFaultsTest`, `SourceFailoverTest`, `SourceRestoreTest` |
+| DDL is not in the decoded WAL; `TRUNCATE` shows old snapshots an empty table | Follows both as barriers | `SchemaChangeTest`, `OldSnapshotsTest` |

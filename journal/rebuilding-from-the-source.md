@@ -79,3 +79,40 @@ After four minutes the copy was still empty, and the live site two minutes behin
 
 If the build from the source fails, it is [tried again for a minute](bugs/a-failed-build-from-the-source-led-back-to-the-peer.md) before the peer is.
 The tables are still created while the peer is locked. Creating them first would shorten the window, but not remove it.
+
+## Details that the manual leaves out
+
+### First starts and rebuilds
+
+A ZooKeeper server or bookie that restarts does not trust its own disk until it has caught up from both others, or the copies vouch for it.
+So the first start needs all three servers. A ZooKeeper server whose log fails its checksum sets its files aside, and counts as empty.
+If all are empty, the queues are made anew from the source, and a bookie that starts waits until they are.
+
+| Setting | Default | Meaning |
+|---|---|---|
+| `sites.NAME.heads`, `.shards` | | Every site has the same number of shards, or one. The number cannot change later |
+| `sites.NAME.replica` | | A site that is one server. A `replica` at the top of the file is such a site, named `replica` |
+| `nodes.NAME.site` | any site without nodes of its own | This apply node works for that site only |
+| `apply.give-up` | `60s` | If a copy is unreachable or stuck this long, while another copy of its shard is healthy, the queues stop keeping frames for it. A rebuild ends if one of its servers is silent this long, and at least 10 s; or if it makes no progress that long, and holds up another copy or site at the queues' cap |
+| `apply.retention` | `10s` | How long shards keep old rows for readers' open snapshots |
+
+Channel *c* lives on shard *c* mod *shards*. So an entry in `[plan]` is one channel, or a multiple of *shards* channels of
+which the *i*-th is on shard *i* mod *shards*.
+
+At the first start, one copy of each shard (the first listed) is loaded from the source and the others are built from it. A copy
+that returns empty, or so old that its frames have been trimmed, is rebuilt from a peer in the same way, under load. While its
+rows are being read, a schema change on the peer waits for `apply.evict-after` and then ends the build; after the second time, the
+copy is built from the source. A head holds no rows, and is installed again if it returns empty.
+
+New queues begin at the first copies, and the others are built again: each once capture has accepted the source, and its peer has all that
+it has published. If a first copy is lost together with the queues, all tables are copied again.
+
+If a shard has no other copy left, after waiting 10 s for one that is unreachable, the copy is rebuilt from the source; so is a
+single-server replica. That needs a free replication slot for a moment, and waits for the source's open transactions to end. Reads
+that need the copy are refused until it has caught up. Until then it keeps the state that it had, and needs room for both.
+The queues stop keeping frames for the last copy of a shard only when they
+are at their cap, that copy has made no progress for `give-up`, and it holds up another site or a rebuild of its own shard.
+
+A copy that cannot use the queues stops holding them at once: one that is empty, one whose frames have been trimmed, and one that waits
+for a row from a shard that is to be rebuilt from the source. The last is rebuilt from the same snapshot as that shard, or
+afterwards with one copy of every shard. So is a shard whose frames are trimmed before the site has caught up with the rebuild of another.

@@ -43,3 +43,18 @@ To do those by receipts, each copy would have to carry the number of the last on
 - A receipt ends at the gate of its time, and capture remembers 5 s of commits at 25,000 a second. A copy that returns to a longer backlog is beyond both within its first batch. Workers used to race capture for it; now they wait up to 5 s. [What remains](bugs/a-copy-that-capture-missed-on-its-return-needs-an-operator.md).
 - Only what a copy has published counts. Rows above that were never confirmed.
 - A copy that is taken out of the file while it answers gets no receipt, and is judged by the admissions alone.
+
+## Details that the manual leaves out
+
+### A copy that returns
+
+A copy that was away may hold the only trace of commits that a restored source has lost. It is emptied only if its *receipt* has what it published.
+
+| The copy | Its receipt |
+|---|---|
+| Answers capture, which asks up to ten times a second | None is stored. The slot is confirmed only as far as the copy is known to share the source's history |
+| Has not answered for 3 s, or refuses connections | That LSN, and the LSNs and times of up to 32,768 commits after it. The log says *copy ... has a receipt*. It is kept in ZooKeeper, on the source and on the first copy |
+| Returns | It is dropped once capture has seen the copy. Workers that connect wait up to 5 s for that |
+| Has published something else | It is left as it is: *may hold WAL that the source has lost*. Save what you need, then give it an empty database or run `tidemark resync --all` |
+
+So capture has to reach every copy. One that only the apply nodes reach follows as usual, but needs an operator if it has to be rebuilt.

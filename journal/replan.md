@@ -76,3 +76,57 @@ On starved cores that restart decides everything, as the third row shows.
 |---|---|
 | The roles watch the set-up, where they polled it every 500 ms | They now notice within 0.06 s of each other; before, within 0.5 s. Not timed on the same machine |
 | The queues are emptied by concurrent writes, and not one for each channel in turn | From capture's end to the new set-up, on the starved cores: 4.7, 1.9 and 5.2 s before, and 2.8 and 2.4 s after. The standstill there did not change |
+
+## Details that the manual leaves out
+
+### The options
+
+`tidemark replan` changes the number of channels, or gives more of them to tables that have become busy. It makes the change at one LSN, copies no row and
+restarts no process. Readers go on reading that LSN for a few seconds.
+
+```sh
+tidemark replan --dry-run        # show the old and the new plan
+tidemark replan                  # spread the busy tables over the present channels
+tidemark replan --channels 80
+```
+
+The new plan follows the rows that each table writes during two seconds, so run the command under the usual load. On an idle source it follows the source's
+statistics since they were last reset. `tidemark status` suggests a replan when some channels are behind and at least half of the others keep up.
+
+| Option | Meaning |
+|---|---|
+| `--channels N` | 1 to 1000. By default the number stays |
+| `--buckets N` | Channels are divided among this many buckets, and each site divides the buckets among its shards. So the number has to be a multiple of every site's number of shards, including a site that you are about to add. By default it stays |
+| `--max-pause TIME` | Every copy has to apply all that the old channels hold. The replan is cancelled if the first site to finish waits this long for the slowest copy. The default is `3s`. While no site has finished, the sites may stand still for 40 s more |
+| `--json` | Prints `changed`, `lsn`, `before` and `after` (`channels`, `buckets`, `busiest_channel_share`), and each table's `share` of the writes and its channels |
+
+A table that is listed under `[plan]` in the configuration file gets the channels given there. After a replan, a start ignores `channels` and `[plan]`, so the file need not be edited.
+`tidemark plan` shows the plan that is in force.
+
+### When it is refused
+
+The command then exits with an error, and the old plan stays.
+
+| Cause | Remedy |
+|---|---|
+| A copy is away, is being built, or has been promoted | Wait for it, or take it out |
+| A pause is in force | `tidemark resume` |
+| A table is being resynced, or the sites wait for a closed one | Wait until it has opened |
+| A line of `[plan]` would move rows to another shard | Remove that line |
+| A site is slower than the others by more than `--max-pause` | Try again later, or allow more |
+| There are several captures | None |
+
+### Large transactions
+
+Do not replan during a large transaction, such as a nightly batch. The copies first remove the rows that they have already written for it, while other commits go on. After the replan,
+capture reads that transaction again from its start, and the LSN stands still until it has done so.
+
+### If something is killed
+
+| Killed | Result |
+|---|---|
+| The command, before the replan is decided | The replan is cancelled |
+| Capture, before it is decided | The command asks the next capture leader, for up to a minute |
+| Anything, after it is decided | The nodes finish the replan. A copy that is away takes up the plan when it returns, and keeps its rows |
+
+The command exits with 0 only when every copy follows the new plan.

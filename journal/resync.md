@@ -46,3 +46,26 @@ are unpublished at a time, so other tables' changes do not queue behind a backlo
 - We assumed that locking the table for one piece at a time keeps the source's DDL from waiting long. A test with DDL from several sessions hung the *source*: a
   resync that had been superseded left its session, and its lock, behind. Also, a piece is read only as fast as the replica accepts it. Tidemark now terminates a reading session
   that has kept anyone waiting for 2 s, and the source terminates one whose process has stopped.
+
+## Details that the manual leaves out
+
+### Copying again
+
+A *resync* copies a table's rows from the source again. Tidemark starts one by itself when needed, and `tidemark resync TABLE...`
+requests one (`--no-wait` returns at once). During a requested one all other tables go on, and so does that one on real tables. With row versions it raises SQLSTATE 40001, as does any parent of it. For any other, the site waits by default.
+`tidemark status` shows the progress under its warnings. The replica keeps the table's last whole rows until it is open again, and after a requested resync its changes too, in case the source is lost, so it needs room for the table twice.
+
+- **A resync waits only for open transactions that have written to that table,** and `status` gives their pids. It asks for no
+  lock that a writer would have to wait for, and needs no replication slot.
+- Up to 32 tables share a snapshot, which three connections read. Tables up to 8 MB have three more, and do not queue behind larger ones.
+  A table that waits or fails delays no other. In all, resyncs take at most 13 connections of the source.
+- A site that waits for the table gets its rows at full speed, and builds its secondary indexes just before it reopens. Otherwise the rows are
+  paced, so that other tables do not lag behind them.
+- If the table cannot be read, `resync` exits with 1 and the reason. Tidemark keeps trying, at least every 20 s.
+- A resync holds a snapshot on the source while it reads. If all sites wait for the table, its rows may fill half of the queues' cap. Beyond that, if the replica is stopped or slow, the resync is abandoned and started
+  over later: within about 3 s when a statement such as `CREATE INDEX CONCURRENTLY` waits for it, and after 30 s without progress
+  otherwise.
+
+To resync everything, also when the slot is lost, see `resync --all`.
+
+A table that has become unsupported stays closed in the same way, with the reason in `status`, until it is fixed.

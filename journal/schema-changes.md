@@ -114,3 +114,94 @@ took 26 s for 66 such commands: each barrier read and wrote the whole catalog, [
 Among 2,000 tables, `ADD COLUMN` took 155 ms (0.2 ms without Tidemark), since each query in the trigger first computed the whole
 set of replicated tables. Checking each relation by itself reduced that to about 20 ms. Among 20 and 180 tables, where each command also writes out the definitions for promotion,
 it took 30 to 40 ms before that change. All figures are from PostgreSQL 18, on a machine that was busy with other work.
+
+## Details that the manual leaves out
+
+### How Tidemark judges a change
+
+An event trigger writes the state of the tables that a command touched into the WAL. Tidemark compares that with the state before,
+and keeps a table's rows only if the catalogs prove them unchanged. So some tables are resynced unnecessarily:
+- one that is altered within a second or so of its `TRUNCATE`, `VACUUM FULL` or `CLUSTER`, or in the same transaction;
+- one that gets its first `VACUUM FULL` after a column was added with a default, if that default has been dropped since;
+- one that is altered in a `REPEATABLE READ` or `SERIALIZABLE` transaction whose snapshot has missed other DDL or a `GRANT` on it, even one that was rolled back;
+- one with a column of `regclass` or another OID alias type, when
+  another object is dropped or altered;
+- one that gets a column of your own type while another transaction alters or drops a type or renames a schema;
+- the first that gets a column of some table's or view's row type.
+
+### What it does to the source
+
+Inside your transactions Tidemark adds a new table to one of its 33 publications, and sets a
+replica identity where a published table would lack one. It takes a publication that no other
+transaction holds, and keeps your own event triggers from firing for those commands. Whatever it cannot do immediately, it does
+later on its own connection, and the table is closed until then. That happens when more than 32 open transactions create tables, when a key is dropped before PostgreSQL 18,
+and, before PostgreSQL 17, when there is an event trigger that is enabled `ALWAYS`.
+
+In two corner cases a command would otherwise have to wait or fail, so Tidemark's functions, if they belong to a superuser, write
+the system catalog rows directly. The first is setting a replica identity when there is such an `ALWAYS` trigger, or on a
+partition that is being detached. The second is removing a table from a publication that another transaction has locked. Without a
+superuser, the first fires the trigger, and the second waits.
+
+The initial sync, a resync and `verify` lock a table (`ACCESS SHARE`) for one piece of 32 MB at a time. A statement that needs a
+conflicting lock, such as `ALTER TABLE` or `TRUNCATE`, waits for them about 0.3 s at most. Then a loop that runs on the source
+itself ends the reading session, also if Tidemark is frozen or cut off, and Tidemark reads the rest of the piece afterwards. That
+loop shows as a long `DO` statement of the session `tidemark snapshot`. `CREATE INDEX CONCURRENTLY` waits for a running sync's
+snapshot, as it does for `pg_dump`'s. That ends after ten seconds in which no rows were read, or one if Tidemark has stopped responding.
+
+The trigger also prints the definitions of the objects that a statement has changed. It waits for no lock on other tables, and keeps none.
+A DDL statement takes 5 to 15 ms longer on a busy machine, the first of a session 150 ms, and one that alters 1,000 partitions 1.5 s; see [the measurements](definitions-with-the-commit.md#what-it-costs).
+
+A database that is restored from a dump of the source has the triggers but no slot. There they publish nothing and write nothing into the WAL.
+`tidemark destroy --source URI --slot NAME` removes them.
+
+### Readers of the layout `versions`
+
+A transaction whose snapshot is older than the change gets 40001 when it reads that table. After the `TRUNCATE` of a table up to 8 MB it
+simply sees the old rows. A name or a column that is gone is gone for it too, as on the source.
+A single server goes on answering when partitions come and go. It also does after a transaction whose only change to the table is one statement that adds columns of built-in types, unless the query uses one of those,
+or the table has row security or column grants.
+
+A replica that is behind applies the schema changes of up to 64 tables in one transaction. Readers of those tables wait for it,
+some tenths of a second.
+
+A reader that has already read the table holds a lock on it. The change, and with it the consistent LSN, waits for `apply.evict-after`
+(5 s) for each source transaction, on the copies and the head together. Then every session in its way is ended (57P01), while new readers queue behind the change. For that Tidemark's role needs `pg_signal_backend`.
+Attaching or detaching a partition on a single server waits for no reader of the parent.
+A vacuum to prevent wraparound is ended too, if the role is a superuser or in `pg_signal_autovacuum_worker` (PostgreSQL 18).
+If a session may not be ended, `status` names it. A site that waits for closed tables waits for that session too. One that does not goes on: after three times that wait, a single server closes the tables that it has locked, and resyncs them when it is gone.
+A table's drop or rename [waits for it](bugs/superusers-session-holds-up-a-drop-or-rename.md).
+
+A type that is altered or renamed, other than by `ADD VALUE`, gets another OID. A prepared statement would keep the old one, so **every reader's session is ended** (57P01) when a column gets another type that is not built in.
+That includes the end of a first sync or a rebuild, if a table has such a type.
+
+`SELECT ... FOR SHARE` and `FOR UPDATE` are refused, as on a standby.
+
+### Many tables at once
+
+A statement that changes many tables, such as `ADD COLUMN` on a table with 1,000 partitions, needs more locks on the replica than one
+transaction may take. So each server makes it in steps that use about a third of its lock table, and the tables concerned raise 40001 until the last.
+
+A promotion that has to take such a change back still takes one transaction. If it says "out of shared memory", raise `max_locks_per_transaction` on that server.
+
+### What holds the replica
+
+In these cases the consistent LSN stops just before the transaction, and `status` says why.
+
+| Cause | How to go on |
+|---|---|
+| Someone dropped one of Tidemark's publications or event triggers, or changed what a publication publishes | `tidemark resync --all` |
+| A failure that is not specific to one table: a full disk, or an event trigger on the replica that refuses all DDL | Fix that on the replica. Tidemark goes on by itself |
+| An open transaction on the source has altered a composite type, or locked a table whose row type is a column's, while such a value is still to be decoded. PostgreSQL's walsender waits for that lock, and sends nothing meanwhile. If `CREATE INDEX CONCURRENTLY` comes to wait for its snapshot, capture ends it and starts another, as it does after 3 s with one that waits for a throttled capture | End that transaction. `status` gives its pid |
+
+### Known gaps
+
+- A DDL statement costs the replica more than the source, and all tables wait meanwhile. The replica applies some 140 a second
+  when they come with no rows between them, and [makes them in groups](ddl-in-groups.md). Drops and renames of tables,
+  changes of types, and all DDL while a table is in quarantine are made one by one, at some 30 a second.
+- PostgreSQL refuses `SET UNLOGGED` for a published table, and 18 refuses `SET EXPRESSION` for its virtual columns. So a trigger unpublishes the
+  table when the command starts, where it has only the command's text to go by. These two still fail if the table's name is written with
+  Unicode escapes. In a `REPEATABLE READ` or `SERIALIZABLE` transaction,
+  `SET EXPRESSION` also fails on a child that is newer than the snapshot, if the transaction has altered that child before. Among several commands in an SQL function, in one `EXECUTE`, or in a query string with a `ROLLBACK`, the table is locked
+  from the first `ALTER TABLE` among them.
+- `DROP INDEX CONCURRENTLY` of the index that is a table's replica identity waits until Tidemark has unpublished the table.
+  If Tidemark does not answer in ten seconds, the command is refused with 55000: leave out `CONCURRENTLY`.

@@ -44,3 +44,61 @@ So the copies' processors were the limit: 14 shards of two cores do not carry 1.
 - A driver of an earlier run was still alive, and wrote into the next run's source. That run was thrown away.
 - A timetable of faults that was started by hand began after the load had ended. Now the timetable starts the load.
 - Hashing whole tables through a head did not end in minutes, so `tidemark verify` compares the rows.
+
+## Details that the manual leaves out
+
+### The bank's cluster
+
+All figures are of the commit `d8de4d04`, from one run each, with Java 25, PostgreSQL 18, mutual TLS, fsync on and skewed keys. [The rig](experiments/scale) has the commands and the output.
+The machines are virtual and 2 ms apart. Their speeds vary by up to a factor of two, and their network is tunnelled, which takes up to a core of each. The cores below include that.
+
+The source is PostgreSQL with the workload `bank`, and Tidemark has its default settings. The main site has two copies behind two heads. The second site is one server, 20 ms away.
+The clients and a physical standby have a machine each. None of 104,314 checked reads was wrong.
+
+| Machines | Cores each | Cores busy at 15,000 transactions a second |
+|---|--:|---|
+| The source | 8 | 4.4, of which 0.3 for Tidemark |
+| Three nodes: coordination, queue, capture, gate | 8 | 2.4, 1.2 and 0.6 |
+| Two copies, each with its apply node | 8 | 3.1 and 3.9 |
+| Two heads | 2 | 1.0 on the active one, with about 100 checked reads a second and the lag's probe |
+| The second site's server; its apply node | 8; 2 | |
+
+#### What the source keeps
+
+With Tidemark the source commits **99% of what it does with a standby.** Single turns vary so much that the true share may be 5 points higher or lower.
+
+| Attached | Transactions a second: mean (range) of eight turns |
+|---|---|
+| Tidemark | 8,065 (6,090 to 9,261) |
+| A standby | 8,114 (6,494 to 9,892) |
+| Neither | 8,199 (6,877 to 9,125) |
+
+In each turn, 64 connections commit 40,000 transfers, each with its fsync. Round trips and row locks limit that, and leave three cores idle. A source without idle cores would lose the 0.2 cores that Tidemark's sessions take at this rate.
+
+#### Lag
+
+| At 15,000 transactions a second, for 25 s | p50, ms | p99, ms | Worst, ms |
+|---|--:|--:|--:|
+| The main site | 88 | 194 | 287 |
+| The second site, read from the first | 106 | 204 | 294 |
+| The standby | 17 | 102 | 131 |
+
+Lag includes the source's own commits, whose p99 was 98 ms. **That is the highest load tried that held a p99 of 250 ms, and the source set the limit.** The next was 25,000, but this source
+commits only 23,000 to 26,000 a second. At those rates Tidemark's p99 stayed within 90 ms of the standby's.
+
+#### Losing a machine
+
+Each machine was cut off and lost its power for 8 s, one after another, at 15,000 transactions a second. The figures are seconds, on the main site unless stated.
+
+| Lost | Worst lag | Longest without an answer |
+|---|--:|--:|
+| A node that leads nothing | 0.4; 2.3 while the source itself stalled for 2.0 | 0.3 |
+| The node that leads capture and the gate | 4.5 | Under 0.3 |
+| The spare head | 0.2 | Under 0.3 |
+| The active head | 2.3 | 2.2 |
+| The copy that is read, with its apply node | 0.8 and 1.0 | 0.5 and 0.9 |
+| The second site's server | 19.5 there | 19.2 there |
+| The second site's only apply node | 14.9 there | Under 0.3 |
+| All but the source, for 11 s | 23.0; as usual again after 32 | 19.9 |
+
+Thirty seconds after the second copy was lost, the head changed back to it, and lag rose to 2.0 s. The loss of the source's machine was not run.

@@ -116,3 +116,19 @@ So a node that is demoted for being slow now takes its ZooKeeper server out of t
 
 In the run above, the others lost their connections 0.5 s after it had stepped aside, and a new gate had opened the site 0.3 s after that. **No run compares with and without it.**
 `GuardedQuorumPeerTest` shows that such a server returns as a member that counts.
+
+## Details that the manual leaves out
+
+### Slow and half-cut machines
+
+While a site is more than 1.5 s behind or waits for a closed table, or a copy is away or trails the others, all nodes time the servers concerned.
+
+| A machine gives way | If | It may work again |
+|---|---|---|
+| Capture, gate or apply node | A server that the role needs has not answered it for 3 s, and answers another node | 10 s after that has ended |
+| The same | Its fastest of seven answers takes 50 ms or more, and eight times the median of most other nodes, with half of the servers or more, while a site is behind or waits for a table | After ten minutes without lag, or when it restarts |
+| The same | Its host withholds 30% of its processor time for 5 s (Linux's `steal`), and over twice what another node loses, at such a time | The same |
+| Active head | Its commits take 250 ms or more for 3 s, and eight times a spare's | At once. There is no second such move until the new head has been quick for ten minutes |
+
+Nothing moves if the other node is far worse with some other server, or if all do equally badly. The status names the node under `problem`, and the head in a warning.
+The bookies count as one server, which answers if most of them accept a connection and 8 kB. A gate also needs any apply node that has no other to stand in for it.

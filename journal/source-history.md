@@ -57,3 +57,61 @@ stream. The monitoring connection is reopened every minute, because a smart shut
 - The copies' last commit was at first trusted as it was. After a large transaction that rolled back to a savepoint and committed
   nothing, a plain crash was taken for a restore. That can still happen if the data directory is lost as well.
 - Rebuilding a lost copy from the source bypassed all these checks. The source must now pass them both before and after the rebuild.
+
+## Details that the manual leaves out
+
+### After a fault on the source
+
+After a fault on the source, Tidemark continues by itself if the source still has all the WAL that Tidemark has read. Otherwise
+Tidemark stops before it reads anything more, and says why in its log and in `tidemark status`. The replica stays readable at the
+last LSN that was received, and if the right server comes back, replication continues.
+
+| What happens | What Tidemark does |
+|---|---|
+| Restart or crash, also with `synchronous_commit = off` | Goes on. Only flushed WAL is ever sent, and a slot that has moved back is read from Tidemark's own position |
+| Shutdown while capture is throttled | Closes the replication stream within a second or so. A *smart* shutdown may wait a minute for Tidemark's one idle session |
+| Failover on 17 or newer, prepared as below | Goes on |
+| Failover to a standby that was behind, or point-in-time recovery | Stops: *the source's timeline forked below the replica's position* |
+| Failover on 15 or 16; a base backup; a slot that was invalidated, or dropped without a copy | Stops: *the WAL of replication slot ... is gone from the source* |
+| The former primary answers again | Stops: *the source's timeline does not descend from the one that was being read* |
+| An older image of its disk, with or without its memory, or writes lost with `fsync = off` | Stops: *the source has lost WAL that Tidemark had already read* |
+| Someone else has read, advanced or recreated the slot | Stops: *the source has released WAL that neither the queues nor the replica have* |
+| A release before 15.13, 16.9 or 17.5, whose walsender can leave out a table's changes | Stops until the source is updated. `check` refuses it too |
+| `ALTER DATABASE ... SET TABLESPACE` while capture has a backlog | Stops: *the source can no longer decode WAL that the replica needs*. Run `tidemark wait` before such a move |
+| Under logical decoding, [DDL is tried again after a vacuum has removed its first try](bugs/a-vacuum-between-two-tries-of-ddl-stops-the-walsender.md) | Can stop in the same way |
+| Another cluster or database at the address | Stops: *the source is not the one that the replica was copied from*. `run` then refuses to start, with exit code 2 |
+
+Every new connection is checked, and a revert to a snapshot with memory breaks the old ones. The physical decoder also reads live WAL a second time, and stops if it has changed.
+With logical decoding, the source decodes it a second time. While the slot keeps over 64 MB, [one case is not seen](bugs/a-revert-can-splice-the-replication-stream.md):
+the source is back within 0.5 s, and what was lost was still on its way to Tidemark, and is replaced by exactly as many bytes. Run `tidemark verify` after any such revert.
+
+After a fork or a restore, the replica may hold committed transactions that the source has lost. Save them first. Then follow the
+new history with `tidemark resync --all`. If the only copy that has them was away, the others follow the restored source. That copy is then
+left as it is when it returns, and the status says *holds WAL that the source has lost*.
+It says *may hold* if the copy has published what its receipt lacks, or if the record of that time is gone, as when the source was restored to before it, or [the data directory and the first copy are lost and the source has no record either](bugs/second-site-needs-an-operator-if-the-source-has-no-record-either.md).
+The other shards of its site are left as they are too.
+
+### Notes on the source
+
+A disk that has been restored cannot tell that itself. So Tidemark keeps six LSNs and one number on the source, in sequences of a second schema, whose name ends in `_notes`, and raises each as the table says.
+
+| Sequence | Says | Is written |
+|---|---|---|
+| `read_limit` | Capture has read nothing beyond this | About every two seconds under load, and once for every 32 kB of WAL at most |
+| `commit_limit` | Capture has passed on no commit beyond this, except those of a digest | Just after it passes commits on, and the physical decoder has read them twice: for many at once under load, and about 300 times a second at most |
+| `released` | Capture gave up the WAL to here before every copy had applied it | For about every 128 MB of WAL behind a stalled copy |
+| `paused_at`, `resumed_from` | Whether a pause is in force | By `pause` and `resume` |
+| `waited_until` | When a site last ceased to wait for closed tables | When `on-closed-table` becomes `"continue"`, and for new queues |
+| `attempt` | The last capture attempt that accepted this source | At each start or takeover of capture |
+
+Two more, `resyncing` and `lost_rows`, name a table for which a cut-off is refused.
+
+Each attempt also writes the limits that the last 100 have found into the comment on the constraint `anchor`, in the first schema. The receipts of copies that are away are kept there too. A schema-only dump shows that as a change.
+It is left out if one of your event triggers would fire.
+
+A source whose `read_limit` or `commit_limit` is below what Tidemark has read was restored, and is not followed. Capture stops if it cannot write there.
+A crash can leave `commit_limit` a few commits short. The queues and the copies have a digest of those, and the source is followed if its WAL gives the same one.
+Every role may read these sequences, as `pg_dump` has to. [Do not set them](bugs/note-that-is-reset-before-a-restart-stops-replication.md).
+
+The source also keeps the WAL that a copy has yet to apply, although replicated queues have it: about 256 MB at most, or a quarter of `max_slot_wal_keep_size`.
+Within that, queues that lose most of their disks at once are made again from the source. Beyond it, Tidemark copies all tables again by itself, once no pause is in force.

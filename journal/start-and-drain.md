@@ -77,7 +77,7 @@ So the archive saves a third on few cores. On 32, an archive was only [0.2 s ahe
 | The first process is killed | No archive is written, so the restart after it gains nothing | None |
 
 The launcher would also need a folder that only this user can write, since the JVM trusts the file as code. It does not know the data directory.
-So an archive stays [the operator's choice](../docs/operating/deploying.md#size).
+So an archive stays [the operator's choice](../docs/operating/sizing.md#memory-and-disk).
 
 ## The JVM's pauses
 A young JVM's heap shrank to 44 MB at its first marking, and G1 lets it grow again only when pauses take 8% of the time. And each read of 640 kB was a humongous object, which started another marking.

@@ -79,3 +79,26 @@ So the first two miss the goal of 1 s. The source writes those 3 million rows in
 
 - The first run of a lost storage on real tables never ended: [the batch's own barrier ended the quarantine](bugs/a-repeated-batch-ended-its-own-quarantine.md). The first fix compared the commits, but a real table's quarantine begins just above the consistent LSN, and not at the commit that has failed.
 - A warm spare cannot tally a transaction with new storage, as it cannot one with DDL. It keeps up to 33 MB of it, and beyond that a takeover reads the transaction again.
+
+## Details that the manual leaves out
+
+### New rows from the WAL
+
+The physical WAL has the rows that these commands write. Capture sends them while the transaction is open, over all channels, and the table has them at its commit and is never closed.
+A site of `versions` writes them at the commit, and later commits wait for that. For real tables see their page.
+
+The table is resynced instead in these cases:
+
+| | |
+|---|---|
+| The decoder | The walsender decodes the commit, as after a handover amid the transaction |
+| The size | The transaction has less than 1 MB, or some 7,000 short rows. With keepers, any size is taken |
+| The plan | Some site has shards |
+| The table | It is closed already, or is an unlogged partition or child. It has a type that capture cannot print, a column of `regclass`, `regconfig` or the like, or a stored generated column that the replica computes |
+| The transaction | It goes on to enable row security on one of the tables. It has truncated the table and written to it before |
+| The number | The transaction fills over 500 tables or partitions, or 2,000 are waiting for the replica |
+| A row | It has about 1 MB or more |
+| The command | It fires no event trigger. A function or event trigger of yours alters a table meanwhile, or changes the rows of this one |
+
+If capture is killed within moments of such a commit, and the walsender has to decode it again, each site closes the table by itself, and it is resynced.
+A warm spare that takes over amid such a command reads the transaction from its beginning.

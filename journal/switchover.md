@@ -186,3 +186,104 @@ A table whose `REPLICA IDENTITY USING INDEX` names an index that the promotion h
 - The seal covered only tables. A session that overrode read-only could call `nextval` on the old source, and get a value that the new primary gave too. The scenario now has such a client.
 - Three times the sessions were expected to make the conversion three times as fast. On 500 tables they gained nothing. They stay since [taking back a batch](quick-promotion.md#late-in-the-batch) needs them.
 - The drops of the old storage looked free, since writes are open by then. On 2,000 tables the walsender then read 2 to 3 MB of WAL a second for half a minute. We blamed the drops and moved them, but did not run that size again.
+
+## Details that the manual leaves out
+
+### What it does
+
+| Step | | If the command is killed |
+|---|---|---|
+| prepare | Checks everything, catches up, and makes a temporary slot on the site | Nothing has changed |
+| drain | Closes the source, waits until **every** site has its last commit, and fences the chosen one | The source may stay closed. The next attempt opens it, and starts anew |
+| seal | Gives each of the old source's tables a trigger that refuses writes and a statistics object that refuses queries, sets its sequences to their ends, moves its large objects aside, drops its slot, and lets sessions in again, read-only | From here on, the next attempt finishes |
+| start stream | Promotes the site, and makes its slot and publications | No database takes writes until then |
+| open writes | Lets writers in, and finishes the promotion | The new primary retains its WAL |
+| convert | Makes the old source's tables a replica's storage, and gives the other sites' storage the new primary's OIDs | The same |
+| follow | Waits until every site has caught up, and compares the rows | Only the report is missing |
+
+A failure before the fence opens the source again. After a kill, **run `switchover` again, and not `promote`,** which would open the site without a slot. Do not open the source by hand once the site is fenced.
+Each step up to *convert* first proves that the old source has stayed closed or sealed, and so needs that server. If it has not, or `promote` has opened the site, the command leaves a plain promotion.
+
+From the fence until *convert* has ended, **the new primary has no replica.** From *seal* on, a query of the old source's tables gets 40001; so does `COPY table TO` if its server has loaded Tidemark's library. Without that, `COPY` and so `pg_dump` still give their last rows. Readers of the other sites get errors during *convert* too: 40001 for a table, and on the old source also 42501 or 42P01 for what is yet to be carried.
+If the new primary's WAL stays below the old one's, the other sites give 40001 from *start stream* on.
+A session that turns off read-only cannot write to the old source's tables, or make tables or large objects there. After *convert* that is a replica, which may have tables of its own.
+But a superuser or the database's owner gets 25006 for a new table or large object there, like a stray client, unless the session has run `SET tidemark.allow_own_data = on`.
+The large objects that the source had cannot be read or changed there from *seal* on (42704). Moving them aside needs room for a second copy on the old source, and lengthens the stop.
+If `accept` has `without:the large objects`, they stay in place as the replica's own.
+
+If the new primary is lost before *convert* begins, these make the old source writable, without the later commits. The step *seal* prints them.
+
+```sql
+-- In another database of its server:
+ALTER DATABASE ledger ALLOW_CONNECTIONS true;
+ALTER DATABASE ledger RESET session_preload_libraries;
+ALTER DATABASE ledger RESET default_transaction_read_only;
+-- In the database itself, if it has that schema:
+BEGIN READ WRITE;
+SELECT tidemark_switchover.restore_sequences(), tidemark_switchover.restore_large_objects();
+DROP SCHEMA tidemark_switchover CASCADE;
+COMMIT;
+```
+
+Before writes open, the two databases' catalogs are compared: columns, defaults, checks, triggers, policies, rules, routines, types and grants, and the functions and operators that expressions use. Indexes and foreign keys are compared once all have been built.
+If the new primary lacks any of that, or has more on one of the source's objects than grants to read or use it, or the promotion leaves something out, and `accept` does not name it, the new primary takes writes, but the command ends with 1 before *convert*, so that the old source keeps its definitions. Remove the cause or accept it, and run the command again.
+
+*Convert* needs every site. If one has gone down, bring it back, or take it out of the configuration and restart Tidemark (a cluster may need `reload --stopped`); then run the command again. A site that is put back later is rebuilt.
+
+### What the old source keeps
+
+- **Its tables' files and indexes.** Only these are built: the index by which a replica finds a keyless table's rows, and any that differs from what a replica has, such as a key with `INCLUDE`. The command edits `pg_index`, `pg_depend` and `pg_attribute` for that.
+- **What the new primary lacks,** such as an excluded table, with all that it needs. That is the replica's own now, and is there after the way back.
+- **Its database's owner, settings, extensions and tablespaces.** The way back drops an extension that the primary has dropped meanwhile, unless something needs it.
+
+On real tables, the other sites keep their tables as they are.
+
+It loses what a promotion makes: constraints, defaults, triggers, sequences, grants, default privileges, the connection limit, roles' read-only defaults, views, functions, unlogged tables and large objects. Those come back from the new primary.
+The way back is a promotion. A sequence that both databases have kept, since an excluded table needs it, becomes one again, beyond all that either has given.
+So does such a type or function, unless the two differ by then or both are in use; then the old one is renamed.
+The views that users had made on the site read the tables themselves afterwards, and are the primary's from then on. One on a table with row security or grants on columns becomes `security_invoker`.
+A table that only the site had is now a table of the source, and is copied to the other databases.
+
+### The direction is remembered
+
+The configuration file and the options of `run` may stay as they are. Each database records the direction in `tidemark.switchover`, and each node in its data directory.
+A node that has missed a switchover, or has an empty directory, learns it from the others or from the databases. You may also exchange the two URIs in the file.
+If the primary moves and a site gets its former address, the primary has to answer when each node next starts. `destroy` ends the primary's record.
+
+| Restored to a time before the switchover | Tidemark |
+|---|---|
+| The new primary | Refuses `resync --all`. Recover it further, or run `promote --source-lost` |
+| The old source | Closes that database as soon as it reaches it and the primary, and refuses to promote it. Put an empty one in its place |
+
+### LSNs
+
+The two servers' WAL positions are unrelated, and `tidemark.consistent_lsn()` still never goes back.
+
+| The new primary's position is | The switchover |
+|---|---|
+| Above the old one's | Does nothing |
+| Up to `--max-wal-skip` below it (default: 4GB) | Switches WAL segments there until it is above, before writes stop. An archive gets those empty segments |
+| Further below | Adds `1000000/0` to `tidemark.consistent_lsn()`, for good. The report says so, and `tidemark.lsn_offset` has the sum |
+
+With an offset, subtract it before you compare `tidemark.consistent_lsn()` with the primary's `pg_current_wal_lsn()`. `tidemark.wait_for_lsn` takes either kind, but waits in vain for an LSN that was read before the first offset.
+The status and every command go by the present primary's own positions.
+
+### What is refused
+
+Besides what a planned promotion refuses, such as an excluded table that `accept` does not name:
+
+| | Instead |
+|---|---|
+| A site with heads, also if it is not the chosen one | Take it out, and add it again with empty databases |
+| A site that does not answer, a pause, or no running Tidemark | |
+| A site that keeps cut-offs, which would end | Export and drop them |
+| A source whose URI has several hosts | Name only the primary |
+| A role that is no superuser | Use `promote`, which has no way back |
+| The source's own publications, logical slots and enabled event triggers | Drop or disable them |
+| `session_preload_libraries` set for the source's database or a role | Set it in `postgresql.conf` |
+| A foreign key, inheritance, view or sequence that ties a replicated table to one that is not | Replicate both |
+| A column that the replica keeps as text | |
+| A schema `tidemark_spared_…` on the site | Drop it |
+| An object of the source that uses `tidemark.former_view_…`, as a function on a table's row type does that was made while it was a replica | Create it again |
+| One that uses `tidemark_retired_views`, as a view does that was made on the replica before its table or view changed its columns | Create it again, and drop that schema |
+| A stored generated column that calls a user's function, if either server is 18 or newer | |

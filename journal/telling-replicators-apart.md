@@ -25,3 +25,16 @@ process can pick another's port between the choice and the bind, or while its Zo
 ## What is left
 ZooKeeper's and BookKeeper's own protocols carry no such identity. With TLS, each cluster has its own certificate authority. Without TLS, `PeerAddressCheck` catches two cluster
 files with the same ports when the second cluster starts, but not another replicator that takes a single stopped node's ports while the other nodes keep running.
+
+## Details that the manual leaves out
+
+### Nodes and their cluster
+
+A node listens on its `port` and the next four, for other nodes and for commands. Capture and gate nodes connect to the source and all
+databases of the replica, apply nodes to the copies, and `coordination` and `queue` nodes to those of the first shard. Keepers connect to the source too. The replica may just as well be one server: write `replica = "URI"` and no `[sites]`.
+
+Nodes and commands identify their cluster by its replica: a node refuses a caller unless the caller's configuration file names at
+least one of the node's own copies or heads, written the same way. So a command never gets its answer from another Tidemark that
+has taken the port. ZooKeeper and the bookies tell clusters apart only by TLS; without TLS, a node refuses to start while another
+Tidemark answers at the address of one of its peers. To change the address of *every* database at once, stop all nodes first.
+A site's only head then opens once you have confirmed that none answers at its old address; the status says how.

@@ -26,3 +26,38 @@ It also met a race on real tables. A gate that had just started knew where the s
 ## The time
 
 A promotion paused for 0.5 s after each advance of the gate, in case frames were in flight. None follow a tail, so it no longer does. The 55 MB that took 5.2 s have not been timed again on a quiet machine.
+
+## Details that the manual leaves out
+
+### What is covered
+
+The replicated tables' rows and DDL, large and prepared transactions, `setval`, and without shards also most rewrites and `CREATE TABLE AS`, of any size. A transaction that is only prepared is left out, like any that has not committed.
+After a migration that renames or alters a type, renames a label or drops a key, wait for `status` to show the source as protected again.
+
+| Not covered | `check` | `status` | The promotion |
+|---|---|---|---|
+| A list that can be met without a majority of the keepers, such as `ANY 1`, or one with `*` | Warns | Unprotected | Refuses |
+| `synchronous_commit` is `off` or `local` for the server, the database or a role | Warns | Unprotected | Refuses |
+| Sessions that began while their role or database had such a setting, which they keep | | Unprotected, naming them, if any keeper that answers has seen the setting. So end the sessions of a setting that you reset before you turn keepers on | Refuses |
+| Tidemark's own role or URI sets `synchronous_commit`, which hides the server's value | Warns | Unprotected | Refuses |
+| A session sets `off` or `local` itself, or its wait is cancelled, for which PostgreSQL warns and reports success | | | Cannot know |
+| The list was weakened while no keeper could see the source, or in its last 0.2 s | | Unprotected | Cannot know |
+| A table has [a type without a printer](printing-values.md#left-to-the-walsender) | Refuses | Unprotected | Names the table, if the tail has such a value |
+| A server that cannot be decoded physically, whatever `decoding` is | Refuses | Unprotected | Refuses |
+| A closed table | | Unprotected | Names the table |
+| In the tail, DDL that needs a resync or fires no event trigger | | | Names the table |
+| In the tail, a row above a fifth of capture's heap for buffers, or anything else at which the decoder gives up | | | Refuses. The tail ends before that commit |
+| Only a minority of the keepers has found that the source was restored | | Unprotected | Refuses |
+| The time until capture has caught up after the initial sync, or after a keeper was full | | Unprotected | Refuses |
+| Roles, other databases, excluded and unlogged tables, large objects | | | Says if the tail may have changed roles |
+
+`check` also refuses a replica in the source's server, and `synchronous_commit = remote_apply`, whose commits would hang: a keeper never reports WAL as applied.
+
+`status --json` has `protection`, which is null without keepers. The command, the page and the metrics ask the keepers themselves, so they need no gate for it.
+
+| Field | |
+|---|---|
+| `protected` | Whether a disaster now would lose no acknowledged commit. The metric is `tidemark_protected` |
+| `synchronous_standby_names` | The value that the source should have. `check --json` has it in the same place |
+| `unprotected` | Each reason why not |
+| `keepers` | `name`, `node`, `lsn`, `bytes`, and a `problem` unless it confirms and has all that a promotion needs |

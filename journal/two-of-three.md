@@ -62,3 +62,17 @@ The goal of 15 s after the node is up was missed in one of those two. The scenar
 - In the second run, frames were acknowledged again only about when the dead bookie's registration expired, 20 s after ZooKeeper had its quorum back. That was not traced. Nor was why the restarted bookie was still catching up 45 s after its start.
 
 In the small scenario, on four busy cores, a rolling restart cost 6 and 13 s of lag before the present handover, and a replacement 29 s. Readers waited under 0.4 s.
+
+## Details that the manual leaves out
+
+### Two of three
+
+A node that restarts beside a dead one goes on, and so do two nodes after a power cut of all. Each ZooKeeper server and bookie counts
+four heartbeats a second on its disk, and stores the count on the copies of every site's first shard. A disk is current if it has the highest count that those copies have.
+
+The cluster still waits for the third node if:
+- a returning node has an old or empty disk;
+- it reaches none of those copies, or they were stopped more than 15 s before it.
+
+If the third is gone for good, start it with an empty data directory. A disk that has lost only its last quarter of a second passes for current.
+Beside a dead node that counts as [two bad disks](old-disks.md#what-cannot-be-detected).

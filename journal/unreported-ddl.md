@@ -26,3 +26,25 @@ Only the four in bold were built, and the first was tried; [their entry](bugs/a-
 
 A look can also see a drop that it does not yet vouch for, while it lets the table's creation pass. The next look then knew the table neither from a report nor from the catalogs, and closed it: once in 25 runs of a job with an unlogged staging table.
 So each look hands the drops that it has found harmless to the next (`UnreportedHistoryTest.stagingTablesThatComeAndGoCloseNothing`).
+
+## Details that the manual leaves out
+
+### DDL that fires no trigger
+
+Some DDL fires none, such as `EXPLAIN ANALYZE CREATE TABLE AS`, and any while the triggers are disabled. So capture passes on no commit
+until it has looked at the source's catalogs, which takes no table's lock. If a table or one of its types differs from what the triggers
+have reported, it is closed from the last LSN that was vouched for, and resynced. A new table is closed until it is copied, or dropped again.
+
+- An ordinary look is one round trip: about 0.2 ms, and 2 ms for each thousand sequences that it reads. With physical decoding it reads, of over 200, only those that have moved, and commits under load need none, unless the source has a synchronous standby or an unlogged sequence.
+- After DDL the catalogs are scanned, which takes about 20 ms for each thousand tables. So they are for a commit that has made a temporary table, for one with over eleven subtransactions under logical decoding, and for all if `track_counts` is off.
+- A commit that needs a look waits until it is visible on the source, and all later ones behind it. One that waits for a synchronous standby goes on after a second if a later change is visible there, or 16 MB are behind it, unless it ran DDL
+  or holds a lock as DDL does. After ten seconds `status` warns.
+- After any `ALTER EVENT TRIGGER` of Tidemark's triggers, and while one is disabled, reports prove nothing. Every table whose catalog rows have changed since the last look is resynced.
+  All parents are closed too; partitioned ones open again without a copy.
+- With logical decoding, if a table has changed somewhere in a backlog of over 16 MB, the source may first have to decode that backlog once more, on a temporary slot, to find the report. The replica waits meanwhile.
+  So it does if a table that is not replicated was dropped there. With no slot free, a table that was rewritten there is closed from the backlog's start.
+- A source that has `event_triggers = off` as the default of the server, the database or a role is refused, unless you accept `event-triggers-off`.
+
+Every second, or less often if that would take more than 3% of a core, a thorough comparison finds the rest. **DDL of a superuser who has turned the triggers off can
+[still give a wrong answer](bugs/ddl-that-the-look-at-the-catalogs-misses.md) if it leaves no trace,** so `status` warns of a
+disabled trigger. The physical decoder sees such DDL, while it is at work. A row that does not fit its table's known columns closes the table at once.

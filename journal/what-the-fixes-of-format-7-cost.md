@@ -51,7 +51,7 @@ Three runs of each in turn, on 32 idle cores, with the source's default `track_c
 | Lag p99, ms | 129 / 26 / 28 | 504 / 511 / 680 |
 | The source's cores | 3.1 / 2.9 / 3.2 | 3.0 / 2.8 / 2.9 |
 
-**Commits show about 0.3 s later,** since they wait for [the second decoding](../docs/operating/decoding.md#the-second-decoding). Both kept up, and no read was wrong or refused. The bank's full rate was not tried with this decoder. Since then a large transaction [waits for its commit](no-streaming.md#cost).
+**Commits show about 0.3 s later,** since they wait for [the second decoding](reading-the-walsender.md#the-second-decoding). Both kept up, and no read was wrong or refused. The bank's full rate was not tried with this decoder. Since then a large transaction [waits for its commit](no-streaming.md#cost).
 
 ## A switchover
 `seconds_without_writes` of `tidemark switchover --no-verify`, for 500 tables of 100 rows with a `serial` key, no load, and PostgreSQL 15 on the same 32 cores:

@@ -1,7 +1,7 @@
 # Wide schemas
 
 6,000 tables of 40 columns ran out of memory at each start, 5,000 partitions took 468 s to become readable, and 16,000 tables that were left out took 2.6 cores of the source.
-The aim was that 20,000 tables sync in two minutes, restart in 10 s and keep the usual lag. [The manual](../docs/operating/wide-schemas.md) has the limits.
+The aim was that 20,000 tables sync in two minutes, restart in 10 s and keep the usual lag. [The manual](../docs/operating/sizing.md#wide-schemas) has the limits.
 
 Unless they say otherwise, figures are single runs on a busy machine, on real tables, from PostgreSQL 18 with its default table of locks. Trust the counts and ratios.
 `pg_stat_statements` with `track = all`, sorted by blocks for each call, and the tuples read by each index, found nearly everything. A profile of Java found three things.
@@ -58,7 +58,7 @@ Readings of the sequences and the definitions, and the replica's survey of its o
 
 ## Where the time goes
 
-On a quiet machine of 32 cores, one run each. [The manual](../docs/operating/wide-schemas.md#figures) has the lags.
+On a quiet machine of 32 cores, one run each. [The manual](#figures) has the lags.
 
 | First start, s | 20,000 tables | 5,000 partitions | 16 shards of `core`, on the same machine |
 |---|--:|--:|--:|
@@ -89,3 +89,36 @@ A parent's new name can also bring partitions into the selection with no report 
 
 **A schema change copies the catalog's maps,** in each role, and the replica compares two catalogs. That is in memory, but grows with the tables: 60 statements in a row cost 1.9 s among 20,000 tables.
 Each also lists every parent's members and bounds anew, so 365 new partitions beside 5,000 cost 11 s. The limit of 30,000 is extrapolated from 20,000.
+
+## Details that the manual leaves out
+
+### What takes longer
+
+What goes through all objects is done more rarely as they get more, so that it takes a few percent of a core.
+
+| | Is done every |
+|---|---|
+| Reading the sequences, for real tables and for a promotion | Second for each thousand sequences |
+| Checking the definitions for changes that fire no event trigger, such as `REASSIGN OWNED` | 40 times as long as the last check or reading took. At most 5 s, or a second for each megabyte of definitions |
+| Looking for views that were altered on the replica | Half a second for each thousand objects |
+
+Changes that the event triggers report come with their commit at any size.
+
+### Figures
+
+One run each on 32 cores, from PostgreSQL 18 to real tables, with fsync on and 1,000 transfers a second. The last two columns shared the machine with each other.
+
+```sh
+PG_BIN=/usr/lib/postgresql/18/bin journal/experiments/hard-traffic/wide.py many-tables    # or many-partitions, left-out
+```
+
+| | 20,000 tables, each with a sequence and two indexes | 5,000 partitions | 60 tables, and 16,000 left out |
+|---|--:|--:|--:|
+| First start, until a commit shows | 140 s | 40 s | 45 s |
+| Restart after a kill | 10 s | 6 s | 9 s |
+| Lag, median and p99 | 11 and 55 ms | 14 and 31 ms | 11 and 58 ms |
+| Worst lag with an `ADD COLUMN`, or a new partition, each second | 0.2 s | 0.9 s | 0.2 s |
+| With 60 `ADD COLUMN` in a row | 1.9 s | | 0.8 s |
+| With `ADD COLUMN` on the parent, which takes the source 3.9 s | | 3.7 s | |
+| With 365 more partitions in one transaction, which take it 4.7 s | | 11 s | |
+| Peak resident memory | 6.7 GB | 3.1 GB | 5.4 GB |

@@ -8,7 +8,7 @@ Fixed. Lost data.
 With `ON_ERROR_STOP` it ends there. Otherwise it leaves out the users' views and materialized views on that table, and their tables with a column of its row type, rows and all.
 That happens on a head and on a single server, before and after a promotion. The source's tables keep their rows, and the dumped database loses nothing.
 
-**Cause.** Such objects stay on [a former view](../../docs/operating/schema-changes.md#your-own-views), which passes itself to `still_permitted()` as a `regclass` constant (`former-definition.sql`). A dump creates it in one statement, before that name exists.
+**Cause.** Such objects stay on [a former view](../../docs/reading/own-objects.md#when-the-source-changes), which passes itself to `still_permitted()` as a `regclass` constant (`former-definition.sql`). A dump creates it in one statement, before that name exists.
 
 **Fix.** The view passes its name, which the function looks up in `pg_class`.
 

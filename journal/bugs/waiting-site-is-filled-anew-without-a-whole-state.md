@@ -14,6 +14,6 @@ It does not if that could be below what readers have seen: if it is below the he
 To refuse the resync was tried first. It held up the other sites after a lost slot, and missed a table that closes only during the sync.
 
 **Cost.** A new column. The copy needs room for both states until the table opens. The promotion needs `--replica` meanwhile, and a planned one is refused.
-To promote the new state without the table, [give the former one up](../../docs/operating/promotion.md#a-replica-that-is-being-filled-anew).
+To promote the new state without the table, [give the former one up](../promotion.md#a-replica-that-is-being-filled-anew).
 
 **Test.** `WaitingSiteTest.aServerKeepsItThroughResyncsThatLeaveATableClosed`, `shardsKeepItThroughResyncsThatLeaveATableClosed` and `theFormerStateIsDroppedOnceTheTableHasOpened`.

@@ -53,7 +53,7 @@ machine 0 before the report.
 
 `VIOLATIONS` (or `wrong`), `at another LSN` and `beyond` must be 0, every table `EQUAL`, and no line may begin with `GREEN` or `LSN ABOVE`.
 Errors other than 40001 and classes 08 and 57 are listed. Two kinds are right: 42P01 for `extra`, which comes and goes, and 42P01 or 3F000 from a server
-that [cannot know the name](../../../docs/operating/cluster.md#reading); `denied while it existed` counts those for `extra`.
+that [cannot know the name](../../../docs/reading/shards.md); `denied while it existed` counts those for `extra`.
 
 Between the two passes a pause of 30 s and more attacks were added, and these checks were changed. Each change was judged afterwards.
 
@@ -61,6 +61,6 @@ Between the two passes a pause of 30 s and more attacks were added, and these ch
 |---|---|
 | A commit's age goes by the LSN before it, since the one after it could count a visible commit as missing | The old check was wrong |
 | BookKeeper's answer "unauthorized" counts as a refusal | The old check was wrong |
-| A table that the plain role [refuses to read](../../../docs/operating/security.md#other-peoples-code) need not be copied; its `resync` and `verify` could not fail, and its promotion was not a planned one | Weaker. Strict again since the second pass; run once on `2fe6e39`, it showed that `resync` hangs |
+| A table that the plain role [refuses to read](../../../SECURITY.md#other-peoples-code) need not be copied; its `resync` and `verify` could not fail, and its promotion was not a planned one | Weaker. Strict again since the second pass; run once on `2fe6e39`, it showed that `resync` hangs |
 | The log was emptied before it was scanned for passwords | Weaker. Mended since, but not run again |
 | `denied while it existed` no longer had to be 0. It was 52 | Weaker. **The second pass fails the old rule,** and a strict one that excuses only a server that is being struck is still to be written |

@@ -148,7 +148,7 @@ absence says little; `SchemaChangeTest` has a case that forces it.
    raises 40001 before it asks the copy.
 6. **A spare head answered 42P01, not 40001, for a table that had just been created** (`51ab691`): five times, each within 0.4 s of the first
    read on the active head whose LSN covered the table. A revision now waits for every head that the gate reaches (`KnownTablesTest`).
-   [What remains](../../../docs/operating/cluster.md#reading) is a head that it does not reach.
+   [What remains](../../../docs/reading/shards.md) is a head that it does not reach.
 
 ### Open
 

@@ -18,7 +18,7 @@ public record GoldenFile(String format, int version) {
     Path draft = Files.write(Path.of("target", name()), now);
     assertThat(Files.readAllLines(draft))
         .as(
-            "A format has changed. Make sure that the older ones still open (docs/operating/upgrading.md)."
+            "A format has changed. Make sure that the older ones still open (see the package base.migration)."
                 + " Then, if version %d has not been released, copy node/%s over its record.",
             version, draft)
         .containsExactlyElementsOf(lines());

@@ -21,9 +21,9 @@ import tidemark.lab.rig.Postgres;
 
 /**
  * The ways in which clients of logical decoding are known to lose or repeat rows; {@code
- * docs/operating/decoding.md} lists them. Rows go to a keyless table, where a repeat shows as one
- * row too many. Version 18 spills every change to its disk at once, and 15 what {@link #bulk} is
- * in.
+ * journal/reading-the-walsender.md} lists them. Rows go to a keyless table, where a repeat shows as
+ * one row too many. Version 18 spills every change to its disk at once, and 15 what {@link #bulk}
+ * is in.
  */
 final class DecodingTraps {
   private static final String SCHEMA =

@@ -88,7 +88,7 @@ class DatabaseAccessTest {
         """,
         Map.of("listen_addresses", "127.0.0.1,127.0.0.2"));
     runDocumented(0, server.database("postgres"));
-    runDocumented(1, server.database("postgres"));
+    runDocumented(2, server.database("postgres"));
   }
 
   @AfterAll
@@ -118,7 +118,7 @@ class DatabaseAccessTest {
               "--channels=4",
               "--accept=plain-role");
       awaitReadable(run);
-      runDocumented(2, server.database("replica"));
+      runDocumented(1, server.database("replica"));
       Session reader = open(scope, uri("reader", "replica", verified));
       assertThat(Files.readString(Path.of("/proc/" + run.pid() + "/cmdline")))
           .contains("tidemark.lab.Lab")

@@ -351,6 +351,6 @@ class UpgradeTest {
           InstalledSchema.ofReplica(servers.get(i))
               .differencesFrom(InstalledSchema.ofReplica(freshServers.get(i))));
     }
-    assertThat(differences).as("what needs a step; see docs/operating/upgrading.md").isEmpty();
+    assertThat(differences).as("what needs a step; see the package base.migration").isEmpty();
   }
 }

@@ -27,7 +27,7 @@ class FormatsTest {
 
     assertThat(draft)
         .as(
-            "Once released, a format changes only as docs/operating/upgrading.md says. Until then, copy %s.",
+            "Once released, a format changes only as the package base.migration says. Until then, copy %s.",
             draft)
         .hasSameTextualContentAs(record);
   }
