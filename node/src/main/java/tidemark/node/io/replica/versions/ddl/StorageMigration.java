@@ -139,6 +139,7 @@ final class StorageMigration {
       if (after.containsKey(id)) {
         TableLayout layout = new TableLayout(after.get(id));
         steps.add(layout.createStorage() + layout.indexes().key(), layout.drop());
+        steps.add(new StoragePolicy(layout.table(), diff.after()).hold(), "");
       }
     }
     execute(diff, steps.forward());
@@ -172,6 +173,9 @@ final class StorageMigration {
 
   /** The same after several transactions: some relations are readable from an earlier commit. */
   void show(CatalogDiff diff, Map<Integer, Lsn> lastChanges) throws SQLException {
+    if (!diff.tables().isEmpty()) {
+      session.execute(StoragePolicy.releaseHolds());
+    }
     if (!behindHead) {
       ReaderViews views = new ReaderViews(diff);
       FreedColumns.Earlier earlier = views.reclaimFreedNames(session);

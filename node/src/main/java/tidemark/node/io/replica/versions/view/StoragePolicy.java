@@ -37,6 +37,20 @@ public record StoragePolicy(Table table, Catalog catalog) {
     return ";\nDO " + Sql.literal(script) + ";\n";
   }
 
+  /**
+   * For new storage, which shows such members no row until its transaction's last schema change.
+   * That may yet enable row security.
+   */
+  public String hold() {
+    Map<String, String> values = Map.of("versions", new TableLayout(table).versions());
+    return "DO " + Sql.literal(Sql.template(StoragePolicy.class, "hold-storage.sql", values));
+  }
+
+  /** Ends every {@link #hold} that no policy has replaced. */
+  public static String releaseHolds() {
+    return "DO " + Sql.literal(Sql.load(StoragePolicy.class, "release-storage-holds.sql"));
+  }
+
   /** True for an exempt role, and raises 42501 for any other. */
   String condition() {
     return limits().stream()

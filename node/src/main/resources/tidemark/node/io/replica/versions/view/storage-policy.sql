@@ -31,7 +31,7 @@ BEGIN
   FOR part IN
     SELECT oid::regclass AS name, NOT relrowsecurity AS secure FROM pg_class
     WHERE relnamespace = 'tidemark_data'::regnamespace AND relname IN ('stage', 'fragment', 'handover', 'inserted', 'former_row')
-      AND relrowsecurity <> EXISTS (SELECT FROM pg_policy WHERE polname = '_tm_limit')
+      AND relrowsecurity <> EXISTS (SELECT FROM pg_policy WHERE polname = '_tm_limit' AND polroles = ARRAY[0]::oid[])
     ORDER BY oid
   LOOP
     IF current_setting('is_superuser')::bool THEN
