@@ -163,6 +163,31 @@ class SequenceLookTest {
     }
   }
 
+  /** A look reads at most 500 in turn, and lists the unreadable ones again once a second. */
+  @Test
+  void aGrantAmongManySequencesIsNoticedWithinASecond() throws SQLException, InterruptedException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        """
+        CREATE ROLE looker; DO $$ BEGIN FOR n IN 1..700 LOOP
+          EXECUTE format('CREATE SEQUENCE s%s', n); PERFORM setval('s' || n, n);
+        END LOOP; END $$
+        """);
+    Stretch quiet = new Stretch(Lsn.ZERO, true, Set.of(), Set.of());
+    try (Connection connection = source.connect()) {
+      Session session = new Session(connection);
+      session.execute("SET ROLE looker");
+      SequenceLook look = new SequenceLook(session, "SELECT", row -> {});
+      look.take(Stretch.UNKNOWN);
+      assertThat(look.take(quiet).sequences()).noneMatch(seen -> seen.kind() == Kind.KNOWN);
+
+      source.execute("GRANT SELECT ON ALL SEQUENCES IN SCHEMA public TO looker");
+      Thread.sleep(1100);
+
+      assertThat(look.take(quiet).sequences()).containsExactlyInAnyOrderElementsOf(all(source));
+    }
+  }
+
   private static List<Seen> all(Database source) throws SQLException {
     try (Connection connection = source.connect()) {
       SequenceLook look = new SequenceLook(new Session(connection), "SELECT", row -> {});
