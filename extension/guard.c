@@ -35,6 +35,9 @@
 /* The row whose "asks" holds for all tables. */
 #define ALL_TABLES InvalidOid
 
+/* By this setting pg_dump forbids all views, and tidemark.admit() reads some of Tidemark's. */
+#define RESTRICTED_KINDS "restrict_nonsystem_relation_kind"
+
 static ExecutorCheckPerms_hook_type next_check;
 
 void
@@ -56,6 +59,8 @@ ask_admission(Oid relation, Oid role)
 								   ObjectIdGetDatum(get_namespace_oid("tidemark", true)));
 	FmgrInfo info;
 	LOCAL_FCINFO(call, 2);
+	const char *restricted = GetConfigOption(RESTRICTED_KINDS, true, false);
+	int nest_level;
 
 	if (!OidIsValid(function))
 		ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
@@ -65,7 +70,12 @@ ask_admission(Oid relation, Oid role)
 	InitFunctionCallInfoData(*call, &info, 2, InvalidOid, NULL, NULL);
 	call->args[0] = (NullableDatum){ObjectIdGetDatum(relation), false};
 	call->args[1] = (NullableDatum){ObjectIdGetDatum(role), false};
+	nest_level = NewGUCNestLevel();
+	if (restricted != NULL && restricted[0] != '\0')
+		(void) set_config_option(RESTRICTED_KINDS, "", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE,
+								 true, 0, false);
 	(void) FunctionCallInvoke(call);
+	AtEOXact_GUC(true, nest_level);
 }
 
 /* The answer is kept, so it has to go by what is newest, as PostgreSQL's own privileges do. */
@@ -198,6 +208,7 @@ install_guards(void)
 	install_table_states();
 	install_cache_guard();
 	install_plan_guard();
+	install_uniqueness_guard();
 	install_name_guard();
 	install_ddl_guard();
 	install_sequence_guard();

@@ -7,6 +7,7 @@
  *	table_states.c	knows which tables are replicated, closed or changed
  *	guard_cache.c	refuses statements that go by rights or functions from before their snapshot
  *	guard_plan.c	refuses plans whose partitions are not those of their snapshot
+ *	guard_unique.c	keeps plans from counting on uniqueness that nothing here checks
  *	guard_names.c	has a database that may be behind deny no name
  *	guard_ddl.c	refuses users' DDL
  *	guard_owner.c	refuses what else the owner of a table or schema could do
@@ -73,6 +74,9 @@ extern void require_current_plan(const PlannedStmt *plan);
 /* guard_plan.c */
 extern void install_plan_guard(void);
 extern bool is_shipped(const List *range_table);
+
+/* guard_unique.c */
+extern void install_uniqueness_guard(void);
 
 /* guard_names.c */
 extern void install_name_guard(void);

@@ -127,6 +127,30 @@ class SourcesObjectsTest {
     }
   }
 
+  /** pg_dump forbids its session all views, of which the guard of such a table reads some. */
+  @Test
+  void aTableWithRowSecurityCanBeDumpedButNotReadOnItsWay() throws SQLException {
+    change(
+        "CREATE SCHEMA dumped; CREATE TABLE dumped.t AS SELECT 1 AS k; CREATE VIEW dumped.v AS SELECT 1;"
+            + " ALTER TABLE dumped.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON dumped.t USING (true)");
+    String asPgDump = "SET restrict_nonsystem_relation_kind = 'view, foreign-table'; SET row_security = off; ";
+    for (String role : List.of("postgres", "bank")) {
+      try (Connection dump = logIn(replica, role)) {
+        eventually(() -> assertThat(answer(dump, asPgDump + "TABLE dumped.t")).as(role).isEqualTo("1"));
+        assertThat(answer(dump, "SHOW restrict_nonsystem_relation_kind")).startsWith("view");
+      }
+    }
+    try (Connection superuser = logIn(replica, "postgres")) {
+      answer(superuser, "BEGIN READ WRITE; SET search_path = tidemark_data");
+      String staged =
+          """
+          INSERT INTO stage (channel, stream, number, newest_savepoint, changes) VALUES (0, 1, 1, 0, '');
+          INSERT INTO fragment VALUES ('', 0, '', 0); SET ROLE pg_read_all_data;
+          SELECT (SELECT count(*) FROM stage) + (SELECT count(*) FROM fragment)""";
+      assertThat(answer(superuser, staged)).isEqualTo("0");
+    }
+  }
+
   @Test
   void aPlanThatCountedOnUniquenessDoesNotOutliveIt() throws SQLException {
     change(
