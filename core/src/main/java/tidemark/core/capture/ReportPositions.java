@@ -20,10 +20,16 @@ import tidemark.core.source.WalEvent;
 final class ReportPositions {
   private record Position(int id, int savepoint, Lsn at) {}
 
+  /**
+   * An id that no object has, under which every report is kept. Checks travel with the definitions,
+   * which a command reports also for tables that it has not named.
+   */
+  private static final int ANY_REPORT = 1;
+
   private final Map<Integer, Deque<Position>> byTransaction = new HashMap<>();
 
   void add(WalEvent.LogicalMessage carrier, SourceMessage message) {
-    List<Integer> ids = new ArrayList<>();
+    List<Integer> ids = new ArrayList<>(List.of(ANY_REPORT));
     DdlReport.allIn(message).forEach(report -> ids.add(report.id()));
     if (message instanceof SchemaChange.Ddl ddl) {
       ids.addAll(ddl.droppedTypes());
@@ -55,8 +61,12 @@ final class ReportPositions {
         commit.commit(),
         commit.catalogWrites(),
         commit.altered().stream()
-            .filter(object -> !last.getOrDefault(object.id(), Lsn.ZERO).covers(object.at()))
+            .filter(object -> !last.getOrDefault(reportedAs(object), Lsn.ZERO).covers(object.at()))
             .toList(),
         commit.ownMicros());
+  }
+
+  private static int reportedAs(AlteredObject object) {
+    return object.kind() == AlteredObject.Kind.CHECKS ? ANY_REPORT : object.id();
   }
 }

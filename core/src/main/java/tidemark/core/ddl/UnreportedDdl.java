@@ -128,7 +128,7 @@ public final class UnreportedDdl {
       }
     }
     switch (object.kind()) {
-      case TABLE -> doubted.add(object.id());
+      case TABLE, CHECKS -> doubted.add(object.id());
       case SCHEMA ->
           known.tracked.keySet().stream()
               .filter(id -> known.tracked.get(id).schemaId() == object.id())

@@ -26,6 +26,8 @@ public record AlteredObject(
   public enum Kind {
     NEW_TABLE,
     TABLE,
+    /** A table that has lost a check, by which a replica's planner would leave out rows. */
+    CHECKS,
     TYPE,
     SCHEMA
   }

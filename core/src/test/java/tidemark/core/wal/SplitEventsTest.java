@@ -125,7 +125,7 @@ class SplitEventsTest {
         wal.append(SyntheticWal.insert(3150, 0, 7, 3));
         wal.append(
             SyntheticWal.catalogUpdate(
-                3150, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("memos", TABLE), 13));
+                3150, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("memos", TABLE), 14));
         wal.append(SyntheticWal.insert(3150, 0, 8, 3));
         wal.append(SyntheticWal.commit(3150));
       }

@@ -67,7 +67,7 @@ final class SyntheticCatalogs {
     return List.of(
         table(
             Catalog.CLASS,
-            "oid relname relnamespace reltype relam relfilenode reltablespace reltoastrelid relpersistence relkind relnatts relreplident relrewrite",
+            "oid relname relnamespace reltype relam relfilenode reltablespace reltoastrelid relpersistence relkind relnatts relchecks relreplident relrewrite",
             relations),
         table(
             Catalog.ATTRIBUTE,
@@ -107,7 +107,8 @@ final class SyntheticCatalogs {
 
   private static List<?> relation(int oid, String name, int filenode, int toast, int rewritten) {
     return List.of(
-        oid, name, SCHEMA, 0, 2, filenode, 0, toast, 'p', 'r', (short) 2, 'd', rewritten);
+        oid, name, SCHEMA, 0, 2, filenode, 0, toast, 'p', 'r', (short) 2, (short) 0, 'd',
+        rewritten);
   }
 
   /** A column takes its length from the first row. Those that a row lacks are null. */

@@ -47,11 +47,11 @@ class WalDecoderFuzzTest {
           SyntheticWal.catalogWrite(30),
           SyntheticWal.truncate(30),
           SyntheticWal.catalogUpdate(
-              30, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("memos", TABLE), 13),
+              30, PG_CLASS, 1, 50, tableRow("notes", TABLE), tableRow("memos", TABLE), 14),
           SyntheticWal.insert(30, 0, 3),
           SyntheticWal.commitOfDdl(30),
           SyntheticWal.createFile(31, NEW_FILE),
-          SyntheticWal.catalogInsert(31, PG_CLASS, 51, transientRow(NEW_FILE, SCHEMAS), 13),
+          SyntheticWal.catalogInsert(31, PG_CLASS, 51, transientRow(NEW_FILE, SCHEMAS), 14),
           SyntheticWal.wholePage(31, NEW_FILE, schemaRow("public"), 2),
           SyntheticWal.catalogUpdate(
               31, NEW_FILE, 1, 2, schemaRow("public"), schemaRow("private"), 2),

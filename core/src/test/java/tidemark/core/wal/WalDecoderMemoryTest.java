@@ -102,7 +102,7 @@ class WalDecoderMemoryTest {
         () -> {
           for (int item = 100; item < 10_000; item++) {
             byte[] row = SyntheticCatalogs.transientRow(50_000 + item, 0);
-            write(SyntheticWal.catalogInsert(10, SyntheticWal.PG_CLASS, item, row, 13));
+            write(SyntheticWal.catalogInsert(10, SyntheticWal.PG_CLASS, item, row, 14));
           }
         });
   }
@@ -118,7 +118,7 @@ class WalDecoderMemoryTest {
       byte[] after = tableRow("notes", TABLE + 2 * i + 2);
       write(
           SyntheticWal.catalogUpdate(
-              10 + i, SyntheticWal.PG_CLASS, i == 0 ? 1 : 99 + i, 100 + i, before, after, 13),
+              10 + i, SyntheticWal.PG_CLASS, i == 0 ? 1 : 99 + i, 100 + i, before, after, 14),
           SyntheticWal.commit(10 + i));
       assertThat(catalogs.committed().in(SyntheticWal.SERVER.file(0, TABLE + 2 * i + 2)).table())
           .isNotNull();

@@ -133,10 +133,12 @@ class SourcesObjectsTest {
     change(
         "CREATE SCHEMA dumped; CREATE TABLE dumped.t AS SELECT 1 AS k; CREATE VIEW dumped.v AS SELECT 1;"
             + " ALTER TABLE dumped.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON dumped.t USING (true)");
-    String asPgDump = "SET restrict_nonsystem_relation_kind = 'view, foreign-table'; SET row_security = off; ";
+    String asPgDump =
+        "SET restrict_nonsystem_relation_kind = 'view, foreign-table'; SET row_security = off; ";
     for (String role : List.of("postgres", "bank")) {
       try (Connection dump = logIn(replica, role)) {
-        eventually(() -> assertThat(answer(dump, asPgDump + "TABLE dumped.t")).as(role).isEqualTo("1"));
+        eventually(
+            () -> assertThat(answer(dump, asPgDump + "TABLE dumped.t")).as(role).isEqualTo("1"));
         assertThat(answer(dump, "SHOW restrict_nonsystem_relation_kind")).startsWith("view");
       }
     }

@@ -6,16 +6,16 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Jvm;
 import tidemark.lab.rig.Scratch;
-import tidemark.node.command.cli.Tidemark;
-import tidemark.lab.rig.Database;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.TableAccess;
+import tidemark.node.command.cli.Tidemark;
 import tidemark.node.io.source.objects.SchemaSize;
 import tidemark.node.io.source.objects.SourceCatalog;
 
@@ -66,9 +66,16 @@ class SchemaCostTest {
           EXECUTE (SELECT format('CREATE TABLE wide_%s (%s)', n, string_agg('c' || i || ' bool', ', ')) FROM generate_series(1, 1500) i);
         END LOOP; END $$
         """);
-    List<String> plan = List.of("plan", "--source", source.uri(), "--replica", Servers.newDatabase().uri());
+    List<String> plan =
+        List.of("plan", "--source", source.uri(), "--replica", Servers.newDatabase().uri());
     try (Scratch scratch = Scratch.create("plan")) {
-      assertThat(Commands.finish(ChildProcess.start(scratch, "plan", Jvm.command(List.of("-Xmx64m"), Tidemark.class.getName(), plan)), 2))
+      assertThat(
+              Commands.finish(
+                  ChildProcess.start(
+                      scratch,
+                      "plan",
+                      Jvm.command(List.of("-Xmx64m"), Tidemark.class.getName(), plan)),
+                  2))
           .contains("is too small for the source's schema");
     }
   }

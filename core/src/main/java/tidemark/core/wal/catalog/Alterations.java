@@ -34,6 +34,9 @@ final class Alterations {
   private final Map<Integer, Long> enums = new HashMap<>();
   private final Map<Integer, Long> schemas = new HashMap<>();
 
+  /** The tables that have lost a check. */
+  private final Map<Integer, Long> unchecked = new HashMap<>();
+
   /** The tables that count as altered only if they end up with other key columns. */
   private final Map<Integer, Long> perhapsRekeyed = new HashMap<>();
 
@@ -59,6 +62,8 @@ final class Alterations {
       relation(row.int32("oid"), lsn);
     } else if (catalog == Catalog.CLASS && differ(old, row, "relreplident")) {
       perhapsRekeyed.put(row.int32("oid"), lsn);
+    } else if (catalog == Catalog.CLASS && row.int16("relchecks") < old.int16("relchecks")) {
+      unchecked.put(row.int32("oid"), lsn);
     } else if (catalog == Catalog.INDEX && differ(old, row, "indisvalid")) {
       // REINDEX CONCURRENTLY moves the key to an index on the same columns.
       perhapsRekeyed.put(row.int32("indrelid"), lsn);
@@ -90,6 +95,7 @@ final class Alterations {
         });
     other.enums.forEach((oid, lsn) -> enums.merge(oid, lsn, Math::max));
     other.schemas.forEach((oid, lsn) -> schemas.merge(oid, lsn, Math::max));
+    other.unchecked.forEach((oid, lsn) -> unchecked.merge(oid, lsn, Math::max));
     other.perhapsRekeyed.forEach((oid, lsn) -> perhapsRekeyed.merge(oid, lsn, Math::max));
   }
 
@@ -109,6 +115,14 @@ final class Alterations {
     schemas.forEach(
         (oid, lsn) ->
             all.add(new AlteredObject(Kind.SCHEMA, oid, new Lsn(lsn), Set.of(), Set.of())));
+    unchecked.forEach(
+        (oid, lsn) -> {
+          if (rowOf(oid, committed)
+              .filter(it -> it.character("relpersistence") == 'p')
+              .isPresent()) {
+            all.add(new AlteredObject(Kind.CHECKS, oid, new Lsn(lsn), Set.of(), Set.of()));
+          }
+        });
     return all;
   }
 

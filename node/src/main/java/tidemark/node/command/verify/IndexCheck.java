@@ -203,22 +203,24 @@ record IndexCheck(ComparedDatabase copy, SiteLayout layout) {
   }
 
   /** The table is locked first, as by all that change its indexes. */
-  private static Reading read(Session session, Index index, boolean hidesOthers)
+  private Reading read(Session session, Index index, boolean hidesOthers)
       throws IOException, SQLException {
     session.execute("LOCK ONLY %s IN ACCESS SHARE MODE".formatted(index.table()));
     if (hidesOthers) {
       session.call(HIDE_OTHERS, index.table(), index.oid());
     }
+    TableAccess access = TableAccess.of(session, index.table());
+    // An ordinary role's real table is read as that role, whose own functions its indexes may call.
+    boolean isSandboxed = layout.hasTablesInPlace() && !access.trusted();
     try {
-      session.execute(index.requireTrusted());
+      session.execute(isSandboxed ? "" : index.requireTrusted());
     } catch (SQLException e) {
       if (!Database.isRejection(e)) {
         throw e;
       }
       return new Reading(0, false);
     }
-    RestrictedTableReader reader =
-        RestrictedTableReader.enterUnchecked(session, TableAccess.of(session, index.table()));
+    RestrictedTableReader reader = RestrictedTableReader.enterUnchecked(session, access);
     session.execute("SET TRANSACTION READ ONLY");
     return read(session, reader, index.on(reader.relation()));
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import tidemark.core.schema.TypeOid;
 import tidemark.node.base.postgres.Sql;
@@ -17,15 +18,18 @@ import tidemark.node.io.replica.tables.RealTable.Kind;
  * parent's will do for it.
  *
  * @param freed the old names of the columns that are dropped or get another type
+ * @param retyped by those names, whether a column that gets another type keeps its values
  * @param hasOwnTypes whether a column gets a type that is not built in, and so may have checks
  */
-record ColumnChanges(List<String> steps, Set<String> freed, boolean hasOwnTypes) {
+record ColumnChanges(
+    List<String> steps, Set<String> freed, Map<String, Boolean> retyped, boolean hasOwnTypes) {
 
   /** {@code fills} has, by name, the values of added columns in the rows that are there. */
   static ColumnChanges between(
       RealTable before, RealTable after, Map<String, String> fills, boolean hasVirtualColumns) {
     List<String> steps = new ArrayList<>();
     Set<String> freed = new TreeSet<>();
+    Map<String, Boolean> retyped = new TreeMap<>();
     // A generated column has to go before the columns that it is computed from.
     for (boolean isPlain : List.of(false, true)) {
       for (Column old : before.columns()) {
@@ -47,11 +51,13 @@ record ColumnChanges(List<String> steps, Set<String> freed, boolean hasOwnTypes)
         steps.addAll(additions(column, fills.get(column.name()), hasVirtualColumns));
       } else if (!keepsType) {
         freed.add(old.get().name());
-        String values = RealTable.isRetyped(old.get(), column) ? " USING NULL" : "";
+        boolean keepsValues = !RealTable.isRetyped(old.get(), column);
+        retyped.put(old.get().name(), keepsValues);
+        String values = keepsValues ? "" : " USING NULL";
         steps.add("ALTER %s TYPE %s%s".formatted(name, type, values));
       }
     }
-    return new ColumnChanges(steps, freed, hasOwnTypes);
+    return new ColumnChanges(steps, freed, retyped, hasOwnTypes);
   }
 
   /** Through other names, since two columns may be exchanging theirs. */

@@ -34,7 +34,8 @@ final class RealIndexBuilder {
    */
   private record Missing(String definition, boolean isDeclared) {}
 
-  private record UsersIndex(String name, String definition) {}
+  /** It {@code waits} for the batch that has failed on it. */
+  private record UsersIndex(String name, String definition, boolean waits) {}
 
   private final Session session;
   private final CatalogVersions catalogs;
@@ -92,7 +93,7 @@ final class RealIndexBuilder {
 
   private void takeRequests() throws SQLException {
     session.list(
-        "DELETE FROM tidemark_data.upkeep RETURNING object,"
+        "WITH ended AS (DELETE FROM tidemark_data.begun_index) DELETE FROM tidemark_data.upkeep RETURNING object,"
             + " (SELECT relation::text FROM tidemark_data.real_table WHERE id = object AND needs_analyze), needs_vacuum",
         row -> {
           String table = row.getString(2);
@@ -185,10 +186,15 @@ final class RealIndexBuilder {
     }
     for (UsersIndex index :
         session.list(
-            "SELECT name, definition FROM tidemark_data.users_index WHERE object = ? AND problem IS NULL",
-            row -> new UsersIndex(row.getString(1), row.getString(2)),
+            "SELECT name, definition, rejected_at = (SELECT max(lsn) FROM tidemark.consistent)"
+                + " FROM tidemark_data.users_index WHERE object = ? AND problem IS NULL",
+            row -> new UsersIndex(row.getString(1), row.getString(2), row.getBoolean(3)),
             table.id())) {
-      buildAgain(table, index);
+      if (index.waits()) {
+        due.add(table.id());
+      } else {
+        buildAgain(table, index);
+      }
     }
   }
 
@@ -228,6 +234,7 @@ final class RealIndexBuilder {
       throw new SQLException("the table has been changed", CANCELLED);
     }
     try {
+      session.call("SELECT tidemark_data.begin_index(?, ?)", table.id(), definition);
       session.execute(check);
       session.execute(new RealStorage(table).createIndex("CONCURRENTLY", name, definition));
       return Optional.empty();

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Sql;
@@ -277,6 +278,11 @@ final class SchemaScript {
           table,
           checks(table) + (changes.hasOwnTypes() ? "SELECT tidemark_data.suspend_checks()" : ""));
       changes.freed().forEach(name -> call("free_column", table, Sql.literal(name)));
+      changes
+          .retyped()
+          .forEach(
+              (name, keepsValues) ->
+                  call("put_off_indexes_on", table, Sql.literal(name), keepsValues.toString()));
     }
     if (needsNewKey(table)) {
       call("drop_key", table);
@@ -340,9 +346,17 @@ final class SchemaScript {
     if (table.isClosed() != old.isClosed()) {
       add(table, closure(table));
     }
+    if (hasUnseenDdl(after, table) && !hasUnseenDdl(before, table)) {
+      call("doubt_checks", table);
+    }
     if (!table.limits().equals(old.limits()) || table.hasRowSecurity() != old.hasRowSecurity()) {
       add(table, limits(table));
     }
+  }
+
+  private static boolean hasUnseenDdl(RealSchema schema, RealTable table) {
+    ClosureReason reason = schema.catalog().closed().get(table.id());
+    return reason != null && reason.cause() == ClosureReason.Cause.UNSEEN_DDL;
   }
 
   private static String indexArray(RealTable table) {

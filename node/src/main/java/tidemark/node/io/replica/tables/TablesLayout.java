@@ -67,6 +67,7 @@ public final class TablesLayout implements SiteLayout {
                 "keys.sql",
                 "generations.sql",
                 "unscanned.sql",
+                "index-code.sql",
                 "sequences.sql",
                 "row-security.sql",
                 "filling.sql",

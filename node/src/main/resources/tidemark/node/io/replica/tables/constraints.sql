@@ -17,6 +17,8 @@ BEGIN
     UPDATE pg_constraint SET conislocal = true
     WHERE oid = here.oid AND contype = 'c' AND NOT conislocal AND pg_get_constraintdef(oid) = p.definition;
     RETURN true;
+  ELSIF p.kind = 'CHECK' AND f.doubted IS NOT NULL AND f.doubted = md5(f.wanted::text) THEN
+    RETURN false;
   ELSIF p.kind = 'CHECK' THEN
     RETURN tidemark_data.make_part(f, p);
   ELSIF tidemark_data.only_inherits(f.parts_of) OR tidemark_data.only_inherits(to_regclass(p.mentions[1])) THEN
@@ -40,6 +42,16 @@ BEGIN
   PERFORM tidemark_data.make_part(f, p);
   PERFORM tidemark_data.make_due(ARRAY(SELECT relid FROM pg_partition_tree(f.parts_of) WHERE level > 0));
   RETURN true;
+END $$;
+
+-- A step of a SchemaScript, for a table that DDL has altered without a report. That may have dropped a check, by which
+-- the planner would leave out rows, and the table can reopen before a reading has shown it. So the checks are held back
+-- until the table's definitions differ from those of this batch. make_parts() puts their digest into "doubted".
+CREATE FUNCTION tidemark_data.doubt_checks(source_oid int4) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tidemark_data.followed SET doubted = '', due_at = 0 WHERE (object, kind) = (source_oid, 'TABLE');
+  PERFORM tidemark_data.shed('pg_constraint', id) FROM unnest(ARRAY(
+    SELECT oid FROM pg_constraint WHERE conrelid = (SELECT tidemark_data.real_relation(source_oid)) AND contype = 'c' AND conislocal)) id;
 END $$;
 
 -- Removes a key or a foreign key from the catalogs, with its triggers and its parts on partitions. Dropping a foreign

@@ -23,7 +23,7 @@ BEGIN
   EXECUTE format('CREATE TABLE tidemark_data.%I (%s) USING tidemark WITH (%s)', name, array_to_string(columns || added, ', '),
     array_to_string(ARRAY(SELECT option FROM unnest(present.reloptions) option WHERE option ^@ 'fillfactor=') || '{autovacuum_enabled=off}', ', '));
   created := format('tidemark_data.%I', name);
-  PERFORM tidemark.make_private(created);
+  PERFORM tidemark.make_private(created), tidemark_data.date_generation(created);
   IF drops IS NOT NULL THEN
     EXECUTE format('ALTER TABLE %s %s', created, drops);
   END IF;
@@ -64,6 +64,17 @@ BEGIN
     WHEN OTHERS THEN RETURN;
   END;
   EXECUTE statement;
+END $$;
+
+-- Drops these indexes of a generation, but for its key. Returns whether there were any.
+CREATE FUNCTION tidemark_data.drop_hidden_indexes(generation oid, indexes oid[]) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  names text := array_to_string(array_remove(indexes, tidemark_data.key_of(generation))::regclass[], ', ');
+BEGIN
+  IF names <> '' THEN
+    EXECUTE 'DROP INDEX ' || names;
+  END IF;
+  RETURN names <> '';
 END $$;
 
 -- How a table's rows are laid out. Every row of a generation has all columns, and nothing in a dropped one.
@@ -149,6 +160,7 @@ DECLARE
   has_pages bool := pg_relation_size(holder) > 0;
   lacks_key bool;
 BEGIN
+  PERFORM tidemark_data.drop_outdated_indexes(generation);
   PERFORM tidemark_data.require_key(generation) WHERE tidemark_data.is_small(generation);
   lacks_key := EXISTS (SELECT FROM tidemark_data.missing_key WHERE relation = generation);
   IF current_setting('wal_level') = 'minimal'

@@ -11,7 +11,9 @@ CREATE INDEX ON tidemark_data.source_part (relation);
 CREATE TABLE tidemark_data.upkeep (object int4 NOT NULL, needs_analyze bool NOT NULL DEFAULT false, needs_vacuum bool NOT NULL DEFAULT false);
 
 -- Users' indexes that have to be built again: their table has been replaced, or one of them has rejected a row.
-CREATE TABLE tidemark_data.users_index (object int4, name name, definition text NOT NULL, problem text, PRIMARY KEY (object, name));
+-- That waits until the consistent LSN is above "rejected_at", or the index would be in the same row's way again.
+CREATE TABLE tidemark_data.users_index (
+  object int4, name name, definition text NOT NULL, problem text, rejected_at int8, PRIMARY KEY (object, name));
 
 -- What follows USING, without the storage parameters, which can be set later.
 CREATE FUNCTION tidemark_data.index_shape(definition text) RETURNS text LANGUAGE sql IMMUTABLE
@@ -39,6 +41,12 @@ BEGIN
       relname ^@ '_tm_' OR EXISTS (SELECT FROM tidemark_data.source_part WHERE part = index)
       OR (indisunique OR indisexclusion) AND EXISTS (SELECT FROM tidemark_data.real_table WHERE relation = indrelid)
       OR relispartition AND tidemark_data.is_sources_index((SELECT inhparent FROM pg_inherits WHERE inhrelid = index))));
+END $$;
+
+-- Also while RealIndexBuilder builds it again, under a name of Tidemark's.
+CREATE FUNCTION tidemark_data.is_users_index(index oid) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_class WHERE oid = index AND relkind = 'i' AND (relname ^@ '_tm_users_' OR NOT tidemark_data.is_sources_index(index)));
 END $$;
 
 CREATE FUNCTION tidemark_data.users_indexes_of(target oid) RETURNS SETOF oid LANGUAGE plpgsql AS $$
@@ -135,6 +143,12 @@ BEGIN
   END IF;
 END $$;
 
+-- Cancels the concurrent builds on a table, and keeps new ones waiting until this transaction has ended.
+CREATE FUNCTION tidemark_data.end_index_builds(holder oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM tidemark_data.run_on(holder, format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', holder::regclass));
+END $$;
+
 -- Takes an index out of use at once, and leaves it to RealIndexBuilder. "stops" ends its upkeep too.
 CREATE FUNCTION tidemark_data.abandon_index(index oid, stops bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -227,6 +241,7 @@ BEGIN
     FROM tidemark_data.indexes_on(f.parts_of) here JOIN unnest(wanted) p ON p.kind = 'INDEX' AND tidemark_data.index_shape(p.definition) = shape
       LEFT JOIN pg_constraint c ON (conrelid, conindid) = (f.parts_of, index) AND contype <> 'f'
     WHERE (is_sources OR here.name = p.name) AND (index IS DISTINCT FROM key OR p."unique" AND p."constraint" !~ 'DEFERRABLE( INITIALLY DEFERRED)?$')
+      AND NOT tidemark_data.is_unfit_index(p)
       -- A parent's index and an exclusion constraint are made as they are.
       AND (holder.relkind = 'r' AND contype IS DISTINCT FROM 'x' OR (is_unique, coalesce(pg_get_constraintdef(c.oid), '')) = (p."unique", p."constraint"))
     ORDER BY (index = key AND p."constraint" ^@ 'PRIMARY KEY') IS TRUE DESC,
@@ -423,7 +438,7 @@ BEGIN
   UPDATE pg_class c
   SET relname = CASE WHEN EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = (given::name, c.relnamespace))
     THEN format('displaced_%s_%s', oid, given) ELSE given END
-  WHERE oid = (SELECT tidemark_data.built_index(source_oid, built_as));
+  WHERE oid = (SELECT tidemark_data.built_index(source_oid, built_as)) AND relname = built_as::name;
   DELETE FROM tidemark_data.users_index WHERE (object, name) = (source_oid, given::name) AND FOUND;
   UPDATE tidemark_data.users_index SET problem = failure WHERE (object, name) = (source_oid, given::name) AND failure <> '';
 END $$;
@@ -446,10 +461,42 @@ END $$;
 -- For a table that has rejected a row. Returns whether it had indexes of users. They are built again, and one that is at
 -- fault then fails by itself.
 CREATE FUNCTION tidemark_data.suspend_users_indexes(source_oid int4) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  holder oid := (SELECT relation FROM tidemark_data.real_table WHERE id = source_oid);
+  next_storage oid := (SELECT generation FROM tidemark_data.renewal WHERE id = source_oid);
+  suspended oid[];
+  had_twins bool;
 BEGIN
-  PERFORM tidemark_data.put_off_index(source_oid, index), tidemark_data.unhook_index(index), tidemark_data.abandon_index(index, true)
-  FROM tidemark_data.users_indexes_of((SELECT relation FROM tidemark_data.real_table WHERE id = source_oid)) index;
-  RETURN FOUND;
+  PERFORM tidemark_data.end_index_builds(holder)
+  WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = holder AND NOT indisvalid AND tidemark_data.is_users_index(indexrelid));
+  suspended := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = holder AND indisready AND tidemark_data.is_users_index(indexrelid));
+  PERFORM tidemark_data.put_off_index(source_oid, index) FROM tidemark_data.users_indexes_of(holder) index;
+  PERFORM tidemark_data.unhook_index(index), tidemark_data.abandon_index(index, true) FROM unnest(suspended) index;
+  UPDATE tidemark_data.users_index SET rejected_at = (SELECT max(lsn) FROM tidemark.consistent) WHERE object = source_oid;
+  had_twins := tidemark_data.drop_hidden_indexes(next_storage, ARRAY(
+    SELECT indexrelid FROM pg_index
+    WHERE indrelid = next_storage
+      AND tidemark_data.printed_index(indexrelid) IN (SELECT definition FROM tidemark_data.users_index WHERE object = source_oid)));
+  RETURN suspended <> '{}' OR had_twins;
+END $$;
+
+-- A step of a SchemaScript, before a column gets another type. PostgreSQL would build an index on it again, which can
+-- fail or take long, unless the column is in it as it is and "keeps_values".
+CREATE FUNCTION tidemark_data.put_off_indexes_on(source_oid int4, name name, keeps_values bool) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  holder oid := tidemark_data.real_relation(source_oid);
+  index regclass;
+BEGIN
+  FOR index IN
+    SELECT DISTINCT indexrelid
+    FROM pg_attribute JOIN pg_depend ON (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass)
+      JOIN pg_index ON indexrelid = objid JOIN pg_class c ON c.oid = indexrelid
+    WHERE (attrelid, attname) = (holder, name) AND NOT relispartition AND (relname ^@ '_tm_dropped_' OR tidemark_data.is_users_index(indexrelid))
+      AND NOT (keeps_values AND indisvalid AND indexprs IS NULL AND indpred IS NULL)
+  LOOP
+    PERFORM tidemark_data.put_off_index(source_oid, index) WHERE index IN (SELECT tidemark_data.users_indexes_of(holder));
+    EXECUTE 'DROP INDEX ' || index;
+  END LOOP;
 END $$;
 
 -- The parents whose statistics are stale, as ANALYZE takes them. Autovacuum analyzes only the tables that hold rows.

@@ -8,7 +8,8 @@ CREATE TYPE tidemark_data.part AS (
 
 -- "made_parts" are the ids of those that the object "parts_of" has. One that differs from the source's has a tilde appended.
 -- "roles_here" is what the "role_names" in them stood for on this server then.
-ALTER TABLE tidemark_data.followed ADD parts_of oid, ADD made_parts text[], ADD role_names text[], ADD roles_here text;
+-- For "doubted", see doubt_checks().
+ALTER TABLE tidemark_data.followed ADD parts_of oid, ADD made_parts text[], ADD role_names text[], ADD roles_here text, ADD doubted text;
 
 CREATE FUNCTION tidemark_data.make_due(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -80,7 +81,9 @@ CREATE FUNCTION tidemark_data.require_safe_text(p tidemark_data.part) RETURNS vo
 DECLARE
   stranger text;
 BEGIN
-  IF cardinality(p.mentions) = 0 THEN
+  IF tidemark_data.is_unfit_index(p) THEN
+    RAISE 'a function of it may read a table or put SQL together, so nothing tells when its entries are out of date';
+  ELSIF cardinality(p.mentions) = 0 THEN
     RETURN;
   END IF;
   PERFORM tidemark_data.require_harmless_literals(jsonb_build_object('literal_types', p.literal_types));
@@ -292,6 +295,9 @@ DECLARE
   p tidemark_data.part;
 BEGIN
   made := '{}';
+  IF f.doubted = '' THEN
+    UPDATE tidemark_data.followed SET doubted = md5(f.wanted::text) WHERE (object, kind) = (f.object, f.kind) RETURNING doubted INTO f.doubted;
+  END IF;
   PERFORM tidemark_data.follow_owner(f) WHERE f.kind IN ('TABLE', 'SCHEMA', 'SEQUENCE');
   kept := tidemark_data.shed_unwanted(f, wanted, has_new_roles);
   PERFORM tidemark_data.follow_row_security(f, wanted) WHERE f.kind = 'TABLE';

@@ -52,17 +52,3 @@ BEGIN
   PERFORM tidemark_data.abandon_index(index, true) FROM pg_index WHERE indexrelid = index;
   INSERT INTO tidemark_data.upkeep VALUES (source_oid);
 END $$;
-
--- An index holds what its functions returned. The source may have reloaded or reindexed the table after replacing one.
-CREATE FUNCTION tidemark_data.unbuild_calling_indexes() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM tidemark_data.unbuild_index(index) FROM unnest(ARRAY(
-    SELECT indexrelid FROM tidemark_data.callers_of(new.routine) caller
-    JOIN pg_index ON (caller.catalog, caller.id) = ('pg_class'::regclass, indexrelid) AND indisvalid
-    JOIN tidemark_data.real_table ON relation = indrelid
-    WHERE pg_relation_size(indrelid) > 0)) index;
-  RETURN NULL;
-END $$;
-CREATE TRIGGER replaced AFTER UPDATE OF made ON tidemark_data.followed FOR EACH ROW
-  WHEN (new.routine = old.routine AND left(new.made, 32) <> left(old.made, 32))
-  EXECUTE FUNCTION tidemark_data.unbuild_calling_indexes();
