@@ -10,8 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.PlannedPromotions;
@@ -21,6 +24,7 @@ import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
+import tidemark.node.base.config.Layout;
 
 /** A first drill as a new user makes it: with ordinary roles, and the default settings. */
 class OrdinaryOwnerTest {
@@ -71,6 +75,28 @@ class OrdinaryOwnerTest {
       drill.switchOver();
       awaitFollowing(second, first);
       assertThat(answer(first, "analyst", "TABLE total")).isEqualTo("2");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(Layout.class)
+  void theStatementsThatARefusalGivesHandTheDatabaseOver(Layout layout) {
+    try (Drill drill = new Drill(List.of(layout, layout), RELEASE, RELEASE)) {
+      Database second = drill.second();
+      second.execute(
+          "ALTER DATABASE bank OWNER TO postgres; ALTER SCHEMA public OWNER TO pg_database_owner");
+      drill.follow("CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (mood mood PRIMARY KEY)");
+
+      String refusal = finish(drill.beginSwitchover("--dry-run"), 1);
+      Matcher remedy = Pattern.compile("BEGIN READ WRITE;.*COMMIT").matcher(refusal);
+      assertThat(remedy.find()).as(refusal).isTrue();
+      second.execute(remedy.group());
+
+      drill.first().execute("INSERT INTO moods VALUES ('calm')");
+      drill.switchOver();
+      assertThat(answer(second, "keeper", "TABLE moods")).isEqualTo("calm");
+      assertThat(answer(second, "keeper", "CREATE SCHEMA own")).isEmpty();
     }
   }
 

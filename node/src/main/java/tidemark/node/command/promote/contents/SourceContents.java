@@ -15,6 +15,7 @@ import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.postgres.TableAccess;
+import tidemark.node.io.replica.layouts.Layouts;
 
 /**
  * What the source holds beside its replicated tables.
@@ -101,16 +102,19 @@ public record SourceContents(
   /**
    * The owner may create schemas, and usually tables in {@code public}. It would get power over the
    * replica's own objects too, so handing the database over is left to the operator. If {@code
-   * public} went with it, the replica would close the tables that use its types.
+   * public} went with it, the replica would close the tables that use its types. Beside tables that
+   * are in place, that schema has the source's owner already, and cannot be changed.
    */
   private static Optional<String> obstacleToOwner(String owner, Session replica)
       throws SQLException {
     return replica.first(
-        "SELECT format('give it that owner with ALTER DATABASE %I OWNER TO %I on the replica%s', datname, wanted,"
-            + " (SELECT format(', after ALTER SCHEMA public OWNER TO %I there', current_user) FROM pg_namespace"
-            + " WHERE nspname = 'public' AND nspowner = 'pg_database_owner'::regrole))"
-            + " FROM pg_database, CAST(? AS text) wanted WHERE datname = current_database() AND pg_get_userbyid(datdba) <> wanted",
-        row -> row.getString(1), owner);
+        """
+        SELECT format('give it that owner on the replica with BEGIN READ WRITE; %sALTER DATABASE %I OWNER TO %I; COMMIT',
+          (SELECT format('ALTER SCHEMA public OWNER TO %I; ', current_user) FROM pg_namespace
+           WHERE nspname = 'public' AND nspowner = 'pg_database_owner'::regrole AND NOT ?), datname, wanted)
+        FROM pg_database, CAST(? AS text) wanted WHERE datname = current_database() AND pg_get_userbyid(datdba) <> wanted
+        """,
+        row -> row.getString(1), Layouts.on(replica, false).hasTablesInPlace(), owner);
   }
 
   private static List<Map.Entry<UnloggedTable, String>> unlogged(

@@ -95,7 +95,7 @@ EXCEPTION WHEN read_only_sql_transaction THEN
   END IF;
   EXECUTE format('SELECT %s FROM (SELECT (NULL::%s).*) empty', (
     SELECT string_agg(substring(element FROM '\S+'), ', ') FROM string_to_table(plain[2], ',') element), on_table);
-  RAISE NOTICE 'the index will be built in the background' USING HINT = 'If that fails, tidemark_data.pending_indexes has the reason.';
+  RAISE NOTICE 'the index will be built in the background' USING HINT = 'If that fails, the log of Tidemark has the reason.';
 END $$;
 
 -- "definition" is what follows USING in CREATE INDEX.
