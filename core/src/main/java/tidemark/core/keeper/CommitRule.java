@@ -11,6 +11,7 @@ import tidemark.core.log.Lsn;
  * @param names the value of {@code synchronous_standby_names}
  * @param exempt those whose {@code synchronous_commit} waits for no standby, such as "role batch
  *     (OID 16384)"
+ * @param unvouched the sessions of which the keeper cannot say that
  * @param since where the source's WAL ended when the keeper first saw these values. Commits below
  *     may have been acknowledged under others. {@link Lsn#MAX} while that server may have other WAL
  *     than the keeper.
@@ -18,7 +19,12 @@ import tidemark.core.log.Lsn;
  * @param lifted the {@link #lasting} exemptions that it has seen end, oldest first
  */
 public record CommitRule(
-    String names, List<String> exempt, Lsn since, boolean changed, List<Lifted> lifted) {
+    String names,
+    List<String> exempt,
+    UnvouchedSessions unvouched,
+    Lsn since,
+    boolean changed,
+    List<Lifted> lifted) {
   public static final CommitRule UNKNOWN = seen("", List.of(), Lsn.ZERO);
 
   private static final String DATABASE = "the database";
@@ -31,7 +37,11 @@ public record CommitRule(
 
   /** What one look at the source shows. */
   public static CommitRule seen(String names, List<String> exempt, Lsn at) {
-    return new CommitRule(names, exempt, at, false, List.of());
+    return new CommitRule(names, exempt, UnvouchedSessions.NONE, at, false, List.of());
+  }
+
+  public CommitRule with(UnvouchedSessions sessions) {
+    return new CommitRule(names, exempt, sessions, since, changed, lifted);
   }
 
   /** A session in the source's database, with the OID of its role, whose name may have changed. */
@@ -49,7 +59,7 @@ public record CommitRule(
         all.add(session);
       }
     }
-    return seen(names, List.copyOf(all), since);
+    return seen(names, List.copyOf(all), since).with(unvouched);
   }
 
   private boolean exempts(Login login) {
@@ -69,7 +79,7 @@ public record CommitRule(
 
   /** For a keeper that begins anew. */
   CommitRule forgotten() {
-    return seen("", lasting(), Lsn.ZERO);
+    return seen("", lasting(), Lsn.ZERO).with(unvouched);
   }
 
   /**
@@ -79,14 +89,17 @@ public record CommitRule(
    */
   CommitRule then(CommitRule seen, boolean isFollowed) {
     boolean isUnplaced = since.equals(Lsn.MAX);
-    if (equals(UNKNOWN)) {
+    // A count that a crash has cleared is no news.
+    CommitRule known =
+        seen.unvouched.changes() == 0 ? with(new UnvouchedSessions(0, unvouched.pids())) : this;
+    if (equals(UNKNOWN.with(new UnvouchedSessions(unvouched.changes(), List.of())))) {
       return seen;
-    } else if (saysTheSame(seen) && !isUnplaced) {
-      return this;
+    } else if (known.saysTheSame(seen) && !isUnplaced) {
+      return known;
     }
     Lsn placed = isUnplaced ? seen.since : seen.since.max(since);
     return new CommitRule(
-        seen.names, seen.exempt, isFollowed ? placed : Lsn.MAX, true, liftedBy(seen));
+        seen.names, seen.exempt, seen.unvouched, isFollowed ? placed : Lsn.MAX, true, liftedBy(seen));
   }
 
   private List<Lifted> liftedBy(CommitRule seen) {
@@ -98,6 +111,6 @@ public record CommitRule(
   }
 
   boolean saysTheSame(CommitRule other) {
-    return names.equals(other.names) && exempt.equals(other.exempt);
+    return names.equals(other.names) && exempt.equals(other.exempt) && unvouched.equals(other.unvouched);
   }
 }

@@ -15,7 +15,8 @@ import tidemark.core.log.Lsn;
  * {@link TailPlan} finds such a gap.
  *
  * <p>A restored source looks like one that has only restarted. So a keeper never gives up its WAL
- * to a source on the strength of an LSN alone: see {@link #isDispensable}.
+ * to a source on the strength of an LSN alone: see {@link #isDispensable}. Nor does catching up
+ * with a source make good an old or empty disk, until capture has {@link #accepted} that run.
  */
 public final class Keeper {
   /** What an operator can do about a refusal. */
@@ -31,7 +32,7 @@ public final class Keeper {
   /**
    * What a keeper stores beside its WAL.
    *
-   * @param slot that of its last reading; empty if there has been none
+   * @param slot that of its last reading; empty until capture has accepted a run that it follows
    * @param refusing whether the last server that it could compare had other WAL
    */
   public record Stored(
@@ -109,8 +110,14 @@ public final class Keeper {
 
   private boolean hasCaughtUp;
 
-  /** Whether it has all that its disk had at the start, and that was not nothing. */
-  private boolean isAsFound;
+  /** Whether it has caught up with a run that has all that it may have confirmed and lost. */
+  private boolean isMadeGood;
+
+  /** Whether its disk had WAL at the start, of a source that capture has followed. */
+  private final boolean wasInUse;
+
+  /** Whether it still has that WAL. */
+  private boolean isAsFound = true;
 
   /** The WAL from {@code begin} to {@code end} is synced. Both are zero on an empty disk. */
   public Keeper(String name, long capBytes, Stored stored, CommitRule rule, Lsn begin, Lsn end) {
@@ -118,7 +125,7 @@ public final class Keeper {
     this.capBytes = capBytes;
     this.rule = rule;
     this.end = end;
-    isAsFound = !end.equals(Lsn.ZERO);
+    wasInUse = !end.equals(Lsn.ZERO) && !stored.slot().isEmpty();
     history = stored.history();
     slot = stored.slot();
     isRefusing = stored.refusing();
@@ -175,7 +182,7 @@ public final class Keeper {
         || (!isRefusing && source.slot().filter(it -> it.released().covers(shared)).isPresent());
   }
 
-  /** WAL that has never had a reading beside it is of no source that capture has followed. */
+  /** Without a slot, the WAL is of no source that capture has followed. */
   private boolean isGivenUp(Source source) {
     return source.isCopiedAgain() || slot.isEmpty();
   }
@@ -184,10 +191,13 @@ public final class Keeper {
     return isGivenUp(source) ? startOver(source) : new Refuse(reason, true);
   }
 
-  /** Commits may wait until it has caught up, so it fetches no backlog that it could not keep. */
+  /**
+   * Commits may wait until it has caught up, so it fetches no backlog that it could not keep. It
+   * confirms those all the same, and so needs some WAL by which to tell a restore.
+   */
   private StartOver startOver(Source source) {
     boolean fits = source.flushed().bits() - source.needed().bits() <= capBytes / 2;
-    return new StartOver(fits ? source.needed() : source.flushed());
+    return new StartOver(fits ? source.needed() : new Lsn(source.flushed().bits() - COMPARED_BYTES));
   }
 
   /** The keeper follows that source from now on. {@link #stored} has to be written next. */
@@ -233,6 +243,19 @@ public final class Keeper {
     isRefusing = false;
   }
 
+  /**
+   * Capture follows that run through that slot, so the run has every commit that was acknowledged
+   * before it: see {@link KeeperQuorum#against}. Returns whether this makes good whatever the disk
+   * has lacked. {@link #stored} has to be written before the disk's witnesses learn of that.
+   */
+  public boolean accepted(String run, String slotName) {
+    if (follows(run) && hasCaughtUp && end.covers(awaited)) {
+      isMadeGood = true;
+      slot = slot.isEmpty() ? slotName : slot;
+    }
+    return isMadeGood;
+  }
+
   public boolean follows(String run) {
     return !run.isEmpty() && run.equals(followed);
   }
@@ -271,7 +294,7 @@ public final class Keeper {
 
   /** A reading is of use only once the queues have passed it, so at most one waits for that. */
   public boolean wantsReading(Slot position) {
-    if (isFenced || end.equals(Lsn.ZERO) || !position.restart().covers(begin)) {
+    if (isFenced || !hasCaughtUp || !position.restart().covers(begin)) {
       return false;
     } else if (readings.isEmpty()) {
       return true;
@@ -326,7 +349,8 @@ public final class Keeper {
 
   /** {@code isDiskCurrent} is whether witnesses show the disk to be as the last run left it. */
   public KeeperReport report(boolean isDiskCurrent) {
-    boolean isCurrent = hasCaughtUp || (isDiskCurrent && isAsFound);
+    boolean isCurrent =
+        (isMadeGood && hasCaughtUp) || (isDiskCurrent && wasInUse && (isAsFound || hasCaughtUp));
     return new KeeperReport(
         name,
         history,

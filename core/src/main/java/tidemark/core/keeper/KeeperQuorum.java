@@ -90,6 +90,7 @@ public record KeeperQuorum(List<String> keepers, List<KeeperReport> reports) {
     divided().ifPresent(doubts::add);
     for (CommitRule rule : lastRules()) {
       doubts.addAll(weaknesses(keepers, rule.names(), exemptBeside(rule)));
+      unvouchedIn(rule).ifPresent(doubts::add);
     }
     if (doubts.isEmpty() && !end().coversRecordsBefore(lastRuleSince())) {
       doubts.add(
@@ -104,7 +105,8 @@ public record KeeperQuorum(List<String> keepers, List<KeeperReport> reports) {
   /**
    * Why capture must not go on with a new run of the source. One that was restored continues the
    * queues if those were behind, and capture would fill them past commits that only keepers have.
-   * Any majority has a keeper with each acknowledged commit.
+   * Any majority of {@link KeeperReport#current} keepers has one with each acknowledged commit. If
+   * there is no such majority, all have to agree: then no wait could save anything.
    */
   public Optional<Problem> against(String run, Lsn queued) {
     List<KeeperReport> ahead = reports.stream().filter(it -> !queued.covers(it.end())).toList();
@@ -117,14 +119,17 @@ public record KeeperQuorum(List<String> keepers, List<KeeperReport> reports) {
                   .formatted(refusing.get().name(), refusing.get().end()),
               Keeper.WAYS_OUT));
     }
-    long unsure = ahead.stream().filter(it -> !it.followed().equals(run)).count();
-    return reports.size() - unsure >= StandbyNames.majorityOf(keepers.size())
-        ? Optional.empty()
-        : Optional.of(
-            new Problem(
-                "too few keepers have compared their WAL with the source's since that was started",
-                "",
-                "If this lasts, see what \"tidemark status\" says of the keepers."));
+    KeeperQuorum agreeing = filter(it -> queued.covers(it.end()) || it.followed().equals(run));
+    if (agreeing.filter(KeeperReport::current).reports.size()
+            >= StandbyNames.majorityOf(keepers.size())
+        || agreeing.answering().containsAll(keepers)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            "too few keepers have compared their WAL with the source's since that was started",
+            "One that may have an old or empty disk counts only once all have.",
+            "If this lasts, see what \"tidemark status\" says of the keepers, and start their nodes."));
   }
 
   /** Why a source with this rule can acknowledge a commit that no majority of the keepers has. */
@@ -153,10 +158,11 @@ public record KeeperQuorum(List<String> keepers, List<KeeperReport> reports) {
     return found;
   }
 
+  /** An LSN of an earlier history says nothing, but a change that has none yet does. */
   private List<CommitRule> rules() {
     WalHistory history = history();
     return reports.stream()
-        .filter(report -> report.history().equals(history))
+        .filter(it -> it.history().equals(history) || it.rule().since().equals(Lsn.MAX))
         .map(KeeperReport::rule)
         .sorted(Comparator.comparing(CommitRule::since).reversed())
         .toList();
@@ -183,6 +189,26 @@ public record KeeperQuorum(List<String> keepers, List<KeeperReport> reports) {
     return List.copyOf(exempt);
   }
 
+  private Optional<Problem> unvouchedIn(CommitRule last) {
+    List<CommitRule> rules = rules();
+    List<String> sessions =
+        last.unvouched().pids().stream()
+            .filter(
+                pid -> rules.stream().noneMatch(it -> it.unvouched().clears(last.unvouched(), pid)))
+            .limit(MOST_NAMED)
+            .map(pid -> "session " + pid)
+            .toList();
+    if (sessions.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            "some sessions on the source may wait for no keeper",
+            "A setting of a role or database, perhaps synchronous_commit, may have been changed while no keeper watched. These would have kept the former value: %s."
+                .formatted(String.join(", ", sessions)),
+            "End those sessions, as by having the application's pool connect again."));
+  }
+
   /** A keeper that has only just begun to look does not say that the rule is new. */
   private Lsn lastRuleSince() {
     List<CommitRule> rules = rules();
@@ -196,7 +222,8 @@ public record KeeperQuorum(List<String> keepers, List<KeeperReport> reports) {
     return first.since();
   }
 
-  private Optional<Problem> tooFew() {
+  /** Present if a majority may have confirmed what none of the answering keepers knows of. */
+  public Optional<Problem> tooFew() {
     List<String> counted =
         reports.stream().filter(KeeperReport::current).map(KeeperReport::name).toList();
     List<String> missing = keepers.stream().filter(name -> !counted.contains(name)).toList();

@@ -31,7 +31,10 @@ final class KeeperSimulation {
     TAKES_NO_SLOT_FOR_A_PASSED_ONE,
     FORGETS_THE_REFUSAL,
     CAPTURE_ASKS_NO_KEEPER,
+    CAPTURE_COUNTS_ANY_DISK,
+    CATCHING_UP_IS_ENOUGH,
     ONLY_THE_LAST_RULE_EXEMPTS,
+    TRUSTS_WHAT_IT_HAS_NOT_WATCHED,
     COMPARES_NO_KEEPERS,
     TAKES_ONE_FOR_ALL,
     FORGETS_OPEN_TRANSACTIONS,
@@ -125,14 +128,27 @@ final class KeeperSimulation {
     if (source.accepted != source.run) {
       List<KeeperReport> reports =
           keepers.stream().filter(keeper -> keeper.isUp).map(SimulatedKeeper::report).toList();
-      if (new KeeperQuorum(names, reports)
-              .against(source.started(), new Lsn(source.queued))
-              .isEmpty()
+      if (bug == Bug.CAPTURE_COUNTS_ANY_DISK) {
+        reports = reports.stream().map(it -> altered(it, it.rule(), true)).toList();
+      }
+      KeeperQuorum quorum = new KeeperQuorum(names, reports);
+      if (quorum.against(source.started(), new Lsn(source.queued)).isEmpty()
           || bug == Bug.CAPTURE_ASKS_NO_KEEPER) {
         source.accepted = source.run;
+        if (quorum.tooFew().isPresent()) {
+          giveUpWhatNobodyHas();
+        }
       }
     }
     source.capture();
+  }
+
+  /** Capture warns of a restore that may have met most keepers without their disks. */
+  private void giveUpWhatNobodyHas() {
+    source.acknowledged.removeIf(
+        commit ->
+            source.hasLost(commit.record())
+                && keepers.stream().noneMatch(it -> it.disk.wal.containsValue(commit.record())));
   }
 
   private void useASession(long bytes) {
@@ -199,18 +215,11 @@ final class KeeperSimulation {
     }
   }
 
-  /**
-   * Whether each keeper has followed this installation on its timeline, and has all that it
-   * confirmed.
-   */
+  /** Whether no keeper has yet to learn of a failover. */
   private boolean isSteady() {
     return keepers.stream()
-        .map(keeper -> keeper.disk)
-        .allMatch(
-            disk ->
-                disk.isWitnessed
-                    && !disk.stored.slot().isEmpty()
-                    && disk.stored.history().equals(source.history));
+        .map(keeper -> keeper.disk.stored.history())
+        .allMatch(history -> history.equals(source.history) || history.equals(WalHistory.NONE));
   }
 
   private long anyEndFrom(long least) {
@@ -218,9 +227,9 @@ final class KeeperSimulation {
     return ends.isEmpty() ? source.flushed() : any(ends);
   }
 
-  /** A restored source cannot give back what such a disk has lost. */
+  /** Only a keeper's memory of its refusal tells that someone has advanced the slot by hand. */
   private void replaceDisk(SimulatedKeeper keeper) {
-    if (!source.wasRestored) {
+    if (!(source.isSlotSpoiled && source.hasSlot)) {
       keeper.disk = random.nextBoolean() ? keeper.image.image() : new SimulatedKeeper.Disk();
       keeper.restart();
       isRuleMissed = true;
@@ -281,22 +290,20 @@ final class KeeperSimulation {
     reached = reached.subList(0, fewest + random.nextInt(names.size() - fewest + 1));
     List<KeeperReport> reports = new ArrayList<>();
     isCaptureUp = false;
+    int lookedAfter = 0; // Nobody can know of an exemption that began after the last look.
     for (SimulatedKeeper keeper : reached) {
       if (!keeper.isUp || random.nextBoolean()) {
         keeper.restart();
       }
       keeper.fence();
       reports.add(keeper.report());
+      lookedAfter = Math.max(lookedAfter, keeper.disk.lookedAfter);
       IntStream.range(0, random.nextInt(10)).forEach(unused -> work());
     }
     if (bug == Bug.ONLY_THE_LAST_RULE_EXEMPTS) {
       Lsn last = reports.stream().map(it -> it.rule().since()).reduce(Lsn.ZERO, Lsn::max);
       reports.replaceAll(it -> it.rule().since().equals(last) ? it : withoutExemptions(it));
     }
-    Set<Integer> exemptionsSeen =
-        reached.stream()
-            .flatMap(keeper -> keeper.disk.exemptionsSeen.stream())
-            .collect(Collectors.toSet());
     KeeperQuorum quorum =
         new KeeperQuorum(bug == Bug.TAKES_ONE_FOR_ALL ? List.of(names.get(0)) : names, reports)
             .of(source.history.system());
@@ -326,8 +333,7 @@ final class KeeperSimulation {
         Invariant.check(
             inQueues.contains(commit.record())
                 || (commit.record().end() > queued && isWholeIn(tail.get(), commit))
-                || (source.exempted.containsKey(commit)
-                    && !exemptionsSeen.contains(source.exempted.get(commit)))
+                || source.exempted.getOrDefault(commit, 0) > lookedAfter
                 || (isRuleMissed && source.underWeakRule.contains(commit)),
             "no acknowledged commit is missing: %s after %s, in %s of %s",
             new Lsn(commit.record().end()),
@@ -341,14 +347,22 @@ final class KeeperSimulation {
 
   private static KeeperReport withoutExemptions(KeeperReport it) {
     CommitRule rule = it.rule();
+    return altered(
+        it,
+        new CommitRule(
+            rule.names(), List.of(), rule.unvouched(), rule.since(), rule.changed(), List.of()),
+        it.current());
+  }
+
+  private static KeeperReport altered(KeeperReport it, CommitRule rule, boolean current) {
     return new KeeperReport(
         it.name(),
         it.history(),
         it.begin(),
         it.end(),
         it.readings(),
-        new CommitRule(rule.names(), List.of(), rule.since(), rule.changed(), List.of()),
-        it.current(),
+        rule,
+        current,
         it.fenced(),
         it.followed(),
         it.refusing());

@@ -3,13 +3,11 @@ package tidemark.core.keeper;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.Invariant;
 import tidemark.core.keeper.KeeperSimulation.Bug;
@@ -31,8 +29,8 @@ final class SimulatedKeeper {
     CommitRule rule = CommitRule.UNKNOWN;
     boolean isFenced;
 
-    /** Each {@link SimulatedSource.Session#exemption} that was in force at one of its looks. */
-    Set<Integer> exemptionsSeen = new HashSet<>();
+    /** {@link SimulatedSource#lastExemption} at its last look. */
+    int lookedAfter;
 
     /** False once the witnesses know of a later state, or of none. */
     boolean isWitnessed;
@@ -44,7 +42,7 @@ final class SimulatedKeeper {
       image.end = end;
       image.stored = stored;
       image.rule = rule;
-      image.exemptionsSeen = new HashSet<>(exemptionsSeen);
+      image.lookedAfter = lookedAfter;
       return image;
     }
 
@@ -67,6 +65,7 @@ final class SimulatedKeeper {
   private final List<WalRecord> unsynced = new ArrayList<>();
   private final Deque<Lsn> inFlight = new ArrayDeque<>();
   private Keeper keeper;
+  private boolean hasWatched;
 
   /** The run of the source that it streams from. */
   private OptionalInt connected = OptionalInt.empty();
@@ -89,8 +88,11 @@ final class SimulatedKeeper {
         new Keeper(name, CAP_BYTES, disk.stored, disk.rule, new Lsn(disk.begin), new Lsn(disk.end));
     if (disk.isFenced) {
       keeper.fence();
+    } else if (disk.end - disk.begin > CAP_BYTES) {
+      trim(disk.end - CAP_BYTES);
     }
     isUp = true;
+    hasWatched = false;
   }
 
   void disconnect() {
@@ -120,7 +122,7 @@ final class SimulatedKeeper {
     keeper.started(found, start);
     if (start instanceof Keeper.StartOver over) {
       Invariant.check(
-          disk.wal.values().stream().noneMatch(source::hasLost),
+          disk.stored.slot().isEmpty() || disk.wal.values().stream().noneMatch(source::hasLost),
           "a keeper drops no acknowledged commit that the source has lost");
       startsOver++;
       disk.wal.clear();
@@ -198,9 +200,16 @@ final class SimulatedKeeper {
 
   private void confirm(Lsn lsn) {
     if (!lsn.equals(Lsn.ZERO)) {
-      disk.isWitnessed = true;
       inFlight.add(lsn);
+      if (bug == Bug.CATCHING_UP_IS_ENOUGH) {
+        learnOf(source.started());
+      }
     }
+  }
+
+  private void learnOf(String accepted) {
+    disk.isWitnessed |= keeper.accepted(accepted, SimulatedSource.SLOT);
+    disk.stored = keeper.stored();
   }
 
   void deliver() {
@@ -224,13 +233,18 @@ final class SimulatedKeeper {
     if (isUp
         && disk.stored.history().system().equals(source.history.system())
         && (bug != Bug.KEEPS_THE_FIRST_RULE || keeper.rule().equals(CommitRule.UNKNOWN))) {
-      keeper.saw(source.ruleAfter(keeper.rule()), source.started());
+      hasWatched |= bug == Bug.TRUSTS_WHAT_IT_HAS_NOT_WATCHED;
+      keeper.saw(source.ruleAfter(keeper.rule(), hasWatched), source.started());
+      hasWatched = true;
       disk.rule = keeper.rule();
-      disk.exemptionsSeen.add(source.exemption);
+      disk.lookedAfter = source.lastExemption;
     }
   }
 
   void upkeep() {
+    if (isUp) {
+      learnOf("run " + source.accepted);
+    }
     if (!isConnected() || !keeper.follows(source.started())) {
       return;
     }

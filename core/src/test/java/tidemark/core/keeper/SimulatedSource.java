@@ -59,6 +59,12 @@ final class SimulatedSource {
   /** What a session gets that logs in now. */
   int exemption;
 
+  /** The last {@link #exemption} that there has been. */
+  int lastExemption;
+
+  /** How many have begun or ended. */
+  long changes;
+
   /** The WAL before this has been removed. */
   long oldest = FIRST_LSN;
 
@@ -102,7 +108,9 @@ final class SimulatedSource {
   }
 
   void switchExemption() {
+    changes++;
     exemption = exemption == 0 ? write(Keeper.COMPARED_BYTES).id() + 1 : 0;
+    lastExemption = Math.max(lastExemption, exemption);
     write(Keeper.COMPARED_BYTES);
   }
 
@@ -221,10 +229,12 @@ final class SimulatedSource {
     return new Keeper.Slot(SLOT, new Lsn(restart), new Lsn(released));
   }
 
-  CommitRule ruleAfter(CommitRule former) {
+  CommitRule ruleAfter(CommitRule former, boolean hasWatched) {
+    List<CommitRule.Login> logins =
+        sessions.stream().map(it -> new CommitRule.Login(it.pid(), 7)).toList();
     return CommitRule.seen(
             names, exemption == 0 ? List.of() : List.of("role batch (OID 7)"), new Lsn(flushed()))
-        .withSessionsOf(
-            former, sessions.stream().map(it -> new CommitRule.Login(it.pid(), 7)).toList());
+        .withSessionsOf(former, logins)
+        .with(former.unvouched().after(changes, hasWatched, logins));
   }
 }

@@ -136,6 +136,20 @@ class KeeperTest {
           () ->
               assertThat(kept.replication().run().log())
                   .contains("the source's database answers again"));
+
+      // Each login's own commit waits for the keeper.
+      kept.source()
+          .execute(
+              """
+              CREATE FUNCTION note_login() RETURNS event_trigger SECURITY DEFINER LANGUAGE plpgsql
+                AS $$ BEGIN PERFORM pg_logical_emit_message(true, 'audit', 'login'); END $$;
+              CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION note_login()""");
+      String stream = "SELECT pid FROM pg_stat_replication WHERE sync_state = 'quorum'";
+      other.execute("SELECT pg_terminate_backend(pid, 60000) FROM (%s) keeper".formatted(stream));
+      String inTheDatabase =
+          "SELECT count(*) FROM pg_stat_activity WHERE datname = 'ledger' AND pid IN (%s)";
+      eventually(() -> assertThat(other.value(inTheDatabase.formatted(stream))).isEqualTo("1"));
+      kept.awaitProtected();
     }
   }
 
@@ -149,6 +163,9 @@ class KeeperTest {
       other.execute(
           "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication WHERE sync_state = 'quorum'");
       writeWal(kept, 4);
+      other.execute(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tidemark keeper'");
+      kept.awaitUnprotected("no session on the source in which to see what commits wait for");
       other.execute("ALTER DATABASE ledger ALLOW_CONNECTIONS true");
 
       Files.writeString(
@@ -185,12 +202,38 @@ class KeeperTest {
       }
       kept.awaitProtected();
 
+      // It hides the server's value, which a session from before it still follows.
+      try (OpenTransaction pooled = OpenTransaction.on(source, "SELECT")) {
+        source.execute("ALTER DATABASE ledger SET synchronous_commit = on");
+        int pid = pooled.connection().unwrap(PGConnection.class).getBackendPID();
+        kept.awaitUnprotected("session " + pid);
+      }
+      source.execute("ALTER DATABASE ledger RESET synchronous_commit");
+      kept.awaitProtected();
+
+      requireSessionNamedWhoseSettingNoKeeperSaw(kept, asBatch.replace("batch", "nightly"));
+
       String role = source.value("SELECT usename FROM pg_stat_replication LIMIT 1");
       source.execute(
           "ALTER ROLE %s SET synchronous_commit = on".formatted(role),
           "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tidemark keeper'");
       kept.awaitUnprotected("a setting of Tidemark's role or URI hides");
     }
+  }
+
+  private static void requireSessionNamedWhoseSettingNoKeeperSaw(Kept kept, String login)
+      throws Exception {
+    kept.replication().run().kill();
+    kept.source()
+        .execute("SET synchronous_commit = local; ALTER ROLE nightly SET synchronous_commit = off");
+    try (Connection pooled = DriverManager.getConnection(login)) {
+      kept.source().execute("SET synchronous_commit = local; ALTER ROLE nightly RESET ALL");
+      kept.replication().run().restart();
+      String session = "session " + pooled.unwrap(PGConnection.class).getBackendPID();
+      kept.awaitUnprotected(session);
+      assertThat(kept.promote(1)).contains("while no keeper watched", session, "Nothing was changed");
+    }
+    kept.awaitProtected();
   }
 
   private static Future<?> awaitWaiting(Database source, String sql, int waiting) {
@@ -361,6 +404,44 @@ class KeeperTest {
 
       assertThat(Kept.claimsAll(kept.promote(0))).isTrue();
       assertThat(kept.replica().rows("TABLE postings")).containsExactly("1");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void oneWithAnEmptyDiskDoesNotCountByFollowingARestoredSource() throws Exception {
+    try (Kept kept = Kept.start(Layout.TABLES, it -> it.shape(Kept.THREE_KEEPERS), TABLE)) {
+      LocalCluster cluster = kept.cluster();
+      Postgres server = kept.sourceServer();
+      kept.protect();
+      for (ChildProcess node : cluster.nodesWith("queue")) {
+        eventually(() -> assertThat(heartbeatsOf(kept, node.name())).isPositive());
+      }
+      cluster.node("capture1").kill();
+      cluster.node("queue1").kill();
+      server.stop();
+      new Disk(server.dataFolder()).keepImage();
+      server.restart();
+      kept.source().execute("INSERT INTO postings VALUES (1)");
+      server.kill();
+      cluster.node("queue2").kill();
+      cluster.node("queue3").pause();
+      new Disk(cluster.dataFolder("queue2").resolve("kept-wal")).erase();
+      new Disk(server.dataFolder()).restoreImage();
+      server.restart();
+      Stream.of("queue1", "queue2", "capture1").map(cluster::node).forEach(ChildProcess::restart);
+
+      kept.source().execute("INSERT INTO postings VALUES (2)"); // Both have followed it.
+      eventually(
+          () ->
+              assertThat(cluster.node("capture1").log()).contains("too few keepers have compared"));
+      kept.awaitUnprotected("too few keepers are known to have all that they confirmed");
+      assertThat(kept.promote(1)).contains("too few keepers", "Nothing was changed");
+
+      server.kill();
+      cluster.node("queue3").resume();
+      eventually(() -> assertThat(kept.protection().keepers()).allMatch(it -> it.lsn() != null));
+      assertThat(kept.promote(1)).contains("one has followed a source that was restored");
     }
   }
 

@@ -85,8 +85,12 @@ public record Protection(
   }
 
   private static String problemOf(KeeperAnswer answer, Lsn queued) {
-    if (answer.confirming() && TailPlan.isSelfSufficient(answer.report(), queued)) {
-      return null;
+    if (answer.confirming() && !answer.watching()) {
+      return "the keeper has no session on the source in which to see what commits wait for";
+    } else if (answer.confirming() && TailPlan.isSelfSufficient(answer.report(), queued)) {
+      return answer.report().current()
+          ? null
+          : "the keeper may have an old or empty disk, and capture has yet to accept this run of the source";
     } else if (!answer.problem().isEmpty()) {
       return answer.problem();
     } else if (!answer.confirming()) {

@@ -36,7 +36,7 @@ import tidemark.node.status.TailClient;
  */
 final class KeptCommits {
   static final String ALL_THERE =
-      "Every commit that the source has acknowledged is there, provided that its synchronous_standby_names stayed as the keepers last saw it.";
+      "Every commit that the source has acknowledged is there, as far as keepers can know. They cannot vouch for a session that turned synchronous_commit off itself or had its wait cancelled, for a setting that was weakened while they could not see it, or for what the source lost in an earlier failover.";
 
   private static final String NOT_ALL_THERE = "WARNING: acknowledged commits may be missing: ";
   private static final long POLL_MILLIS = 50;

@@ -7,8 +7,9 @@ import tidemark.core.keeper.KeeperReport;
  * What a keeper says of itself. It travels as JSON.
  *
  * @param confirming whether it streams from the source, and has caught up
- * @param problem why it does not, or cannot read the catalogs; empty if nothing has failed
+ * @param watching whether it has lately seen what the source's commits wait for
+ * @param problem why it does not confirm, or cannot read the catalogs; empty if nothing has failed
  * @param uncovered a sentence for each table whose rows could not be decoded without the source
  */
 public record KeeperAnswer(
-    KeeperReport report, boolean confirming, String problem, List<String> uncovered) {}
+    KeeperReport report, boolean confirming, boolean watching, String problem, List<String> uncovered) {}

@@ -61,9 +61,14 @@ public record KeeperClient(Config config) {
    */
   public void requireFollowed(String run, Lsn queued) throws InterruptedException {
     for (long began = System.nanoTime(); config.keepWal().isOn(); Thread.sleep(POLL_MILLIS)) {
-      Optional<Problem> reason =
-          ask(some -> some.against(run, queued).isEmpty()).against(run, queued);
+      KeeperQuorum quorum = ask(some -> some.against(run, queued).isEmpty());
+      Optional<Problem> reason = quorum.against(run, queued);
       if (reason.isEmpty()) {
+        if (quorum.tooFew().isPresent()) {
+          LOG.warn(
+              "the source was started at {}, and most keepers may have a new or old disk. If it was restored, they cannot know what it has lost",
+              run);
+        }
         return;
       } else if (System.nanoTime() - began > COMPARING.toNanos()) {
         throw new ProblemException(List.of(reason.get()));

@@ -168,6 +168,16 @@ public final class KeeperDisk implements Closeable {
     storeIfPossible();
   }
 
+  /** See {@link Keeper#accepted}. */
+  public synchronized boolean accepted(String started, String slot) {
+    String before = ask(Keeper::stored).slot();
+    boolean isMadeGood = ask(it -> it.accepted(started, slot));
+    if (isMadeGood && before.isEmpty()) {
+      storeIfPossible();
+    }
+    return isMadeGood;
+  }
+
   public synchronized void refuse(Keeper.Refuse refuse) {
     tell(it -> it.refused(refuse));
     storeIfPossible();
@@ -250,11 +260,15 @@ public final class KeeperDisk implements Closeable {
     return READING + HexFormat.of().toHexDigits(reading.bits());
   }
 
-  public synchronized void saw(String system, String started, CommitRule rule) throws IOException {
-    if (ask(it -> it.stored().history().system().equals(system) && it.saw(rule, started))) {
+  /** Returns whether that look was at the server whose WAL is kept. */
+  public synchronized boolean saw(String system, String started, CommitRule rule)
+      throws IOException {
+    boolean isOurs = ask(Keeper::stored).history().system().equals(system);
+    if (isOurs && ask(it -> it.saw(rule, started))) {
       isRuleStored = false;
     }
     storeRule();
+    return isOurs;
   }
 
   /** On a full disk the earlier rule is still removed, so that no promotion relies on it. */

@@ -3,8 +3,10 @@ package tidemark.node.io.keeper;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import tidemark.core.keeper.CommitRule;
 import tidemark.core.keeper.Keeper;
+import tidemark.core.keeper.UnvouchedSessions;
 import tidemark.core.keeper.WalHistory;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
@@ -32,6 +34,8 @@ public record KeeperSession(Session session) {
       SELECT pid, usesysid FROM pg_stat_activity
       WHERE datname = current_database() AND usesysid IS NOT NULL
         AND (usename = session_user AND application_name ^@ 'tidemark') IS NOT TRUE ORDER BY pid""";
+
+  private static final String CHANGES = Sql.load(KeeperSession.class, "setting-changes.sql");
 
   /** With an XID it ends in a commit record, which has the WAL writer flush that far. */
   private static final String INSERTED =
@@ -123,21 +127,31 @@ public record KeeperSession(Session session) {
   }
 
   /**
-   * With the sessions that still have a setting of the {@code former} rule. Those that have ended
-   * may have left commits that are not flushed yet.
+   * With the sessions that still have a setting of the {@code former} rule, or may have one that
+   * the keeper has missed. Those that have ended may have left commits that are not flushed yet.
+   *
+   * @param hasWatched as for {@link UnvouchedSessions#suspectsAll}
    */
-  public CommitRule ruleAfter(CommitRule former) throws SQLException {
+  public CommitRule ruleAfter(CommitRule former, BooleanSupplier hasWatched) throws SQLException {
+    Changes changes =
+        session.first(CHANGES, row -> new Changes(row.getLong(1), row.getBoolean(2))).orElseThrow();
+    boolean knowsEach = hasWatched.getAsBoolean() && !changes.hidesTheServer();
     CommitRule seen = rule();
-    if (!former.exempt().isEmpty()) {
-      seen =
-          seen.withSessionsOf(
-              former,
-              session.list(LOGINS, row -> new CommitRule.Login(row.getInt(1), row.getLong(2))));
-    }
-    return seen.exempt().equals(former.exempt())
+    UnvouchedSessions before = former.unvouched();
+    List<CommitRule.Login> logins =
+        former.exempt().isEmpty()
+                && before.pids().isEmpty()
+                && !before.suspectsAll(changes.count(), knowsEach)
+            ? List.of()
+            : session.list(LOGINS, row -> new CommitRule.Login(row.getInt(1), row.getLong(2)));
+    seen = seen.withSessionsOf(former, logins).with(before.after(changes.count(), knowsEach, logins));
+    return seen.exempt().equals(former.exempt()) && seen.unvouched().equals(before)
         ? seen
-        : CommitRule.seen(seen.names(), seen.exempt(), session.lsn(INSERTED));
+        : CommitRule.seen(seen.names(), seen.exempt(), session.lsn(INSERTED))
+            .with(seen.unvouched());
   }
+
+  private record Changes(long count, boolean hidesTheServer) {}
 
   public CommitRule rule() throws SQLException {
     return session

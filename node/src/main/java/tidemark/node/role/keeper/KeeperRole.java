@@ -76,11 +76,11 @@ public final class KeeperRole {
         scope.own(new KeeperDisk(folder, name, config.keepWal().capBytes(), reserveBytes));
     DiskProof proof = witnesses.start(scope, folder);
     Database source = Database.source((DatabaseUri) config.source());
-    WalReceiver receiver = new WalReceiver(source, name, disk, proof, tap);
-    KeeperUpkeep upkeep = new KeeperUpkeep(source, disk, zooKeeper);
+    WalReceiver receiver = new WalReceiver(scope, source, name, disk, tap);
+    KeeperUpkeep upkeep = new KeeperUpkeep(source, disk, proof, zooKeeper);
     running = Optional.of(new Running(disk, proof, receiver, upkeep));
     scope.own(() -> running = Optional.empty());
-    receiver.start(scope);
+    receiver.start();
     upkeep.start(scope);
     scope.spawnWithRetry(
         new Retry("keeper: preparing files"),
@@ -139,6 +139,7 @@ public final class KeeperRole {
     return new KeeperAnswer(
         now.disk().report(now.proof().isCurrent()),
         now.receiver().isConfirming(),
+        now.upkeep().isWatching(),
         problem.isEmpty() ? now.upkeep().problem() : problem,
         now.upkeep().uncovered());
   }

@@ -15,6 +15,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.node.embedded.DiskProof;
 import tidemark.node.io.cluster.Znodes;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.keeper.KeeperDisk;
@@ -33,6 +34,14 @@ final class KeeperUpkeep {
   /** A "smart" shutdown waits for every session, so none is kept for ever. */
   private static final Duration SESSION_LIFE = Duration.ofMinutes(1);
 
+  /** Looks that are further apart than this are no watch. */
+  private static final Duration LONGEST_BREAK = Duration.ofSeconds(2);
+
+  private static final Duration STALE_LOOK = Duration.ofSeconds(10);
+
+  /** A session of the source adds to the statistics within this time after its commit. */
+  private static final Duration STATISTICS_LAG = Duration.ofMinutes(1);
+
   /** The pause is this many times as long as the work, which so takes 2% of a core at most. */
   private static final int PAUSE_FACTOR = 50;
 
@@ -48,6 +57,7 @@ final class KeeperUpkeep {
 
   private final Database source;
   private final KeeperDisk disk;
+  private final DiskProof proof;
   private final ZooKeeperSession zooKeeper;
   private volatile Optional<String> slot = Optional.empty();
 
@@ -57,15 +67,20 @@ final class KeeperUpkeep {
   private volatile String problem = "";
   private volatile List<String> uncovered = List.of();
 
+  // For the thread that watches the source.
+  private volatile long lookedNanos = System.nanoTime() - STALE_LOOK.toNanos();
+  private long watchedNanos;
+
   // For the thread that reads the catalogs.
   private String types = "";
   private String typesRead = "not yet";
   private long typesDueNanos = System.nanoTime();
   private long readingDueNanos = System.nanoTime();
 
-  KeeperUpkeep(Database source, KeeperDisk disk, ZooKeeperSession zooKeeper) {
+  KeeperUpkeep(Database source, KeeperDisk disk, DiskProof proof, ZooKeeperSession zooKeeper) {
     this.source = source;
     this.disk = disk;
+    this.proof = proof;
     this.zooKeeper = zooKeeper;
   }
 
@@ -77,6 +92,11 @@ final class KeeperUpkeep {
 
   String problem() {
     return problem;
+  }
+
+  /** Whether it has lately seen what the source's commits wait for. */
+  boolean isWatching() {
+    return !isDue(lookedNanos + STALE_LOOK.toNanos());
   }
 
   List<String> uncovered() {
@@ -99,15 +119,30 @@ final class KeeperUpkeep {
       } catch (KeeperException e) {
         Thread.sleep(POLL.toMillis()); // What was known still holds.
       }
+      if (accepted.isPresent() && slot.isPresent() && disk.accepted(accepted.get(), slot.get())) {
+        proof.caughtUp();
+      }
     }
   }
 
   /** It goes on after the fence, since a source that still runs may be told to wait no more. */
   private void watchRule(Scope parent) throws SQLException, IOException, InterruptedException {
-    repeat(
-        parent,
-        (asked, system, started) ->
-            disk.saw(system, started, asked.ruleAfter(disk.ask(Keeper::rule))));
+    repeat(parent, this::look);
+  }
+
+  private void look(KeeperSession asked, String system, String started)
+      throws SQLException, IOException {
+    long began = System.nanoTime();
+    if (disk.saw(system, started, asked.ruleAfter(disk.ask(Keeper::rule), this::hasWatched))) {
+      lookedNanos = began;
+    }
+  }
+
+  private boolean hasWatched() {
+    if (isDue(lookedNanos + LONGEST_BREAK.toNanos())) {
+      watchedNanos = System.nanoTime() + STATISTICS_LAG.toNanos();
+    }
+    return isDue(watchedNanos);
   }
 
   private void keepReading(Scope parent) throws SQLException, IOException, InterruptedException {

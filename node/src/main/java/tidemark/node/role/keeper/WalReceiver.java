@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
@@ -18,7 +20,6 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
-import tidemark.node.embedded.DiskProof;
 import tidemark.node.io.keeper.KeeperDisk;
 import tidemark.node.io.keeper.KeeperSession;
 import tidemark.node.io.keeper.WalTap;
@@ -42,30 +43,35 @@ final class WalReceiver {
   private static final long REFUSAL_MILLIS = 1000;
   private static final String WAL_REMOVED = "58P01";
 
+  private final Scope role;
   private final Database source;
   private final String name;
   private final KeeperDisk disk;
-  private final DiskProof proof;
   private final WalTap tap;
+  private final AtomicReference<Optional<Prepared>> prepared =
+      new AtomicReference<>(Optional.empty());
   private volatile Scope connection = new Scope();
   private volatile boolean isConfirming;
   private volatile String problem = "";
 
   private record Login(Session session, boolean takesSql) {}
 
+  /** A login to the database for the next connection. */
+  private record Prepared(Scope scope, Session session) {}
+
   /** What SQL shows of the source. */
   private record View(Keeper.Source source, CommitRule rule) {}
 
-  WalReceiver(Database source, String name, KeeperDisk disk, DiskProof proof, WalTap tap) {
+  WalReceiver(Scope role, Database source, String name, KeeperDisk disk, WalTap tap) {
+    this.role = role;
     this.source = source;
     this.name = name;
     this.disk = disk;
-    this.proof = proof;
     this.tap = tap;
   }
 
-  void start(Scope scope) {
-    scope.spawn(
+  void start() {
+    role.spawn(
         "keeper",
         () -> {
           Retry retry = new Retry("keeper", reason -> problem = reason);
@@ -136,23 +142,14 @@ final class WalReceiver {
    * others commit. So the keeper logs in without one, and can ask less.
    */
   private Login logIn(Scope scope) throws SQLException {
+    Optional<Prepared> ready = prepared.getAndSet(Optional.empty());
+    if (ready.isPresent()) {
+      scope.own(() -> role.release(ready.get().scope()));
+      return new Login(ready.get().session(), true);
+    }
     long began = System.nanoTime();
     try {
-      Session session =
-          source.open(
-              scope,
-              "keeper",
-              Map.of(
-                  "replication",
-                  "database",
-                  "preferQueryMode",
-                  "simple",
-                  "ApplicationName",
-                  name,
-                  "socketTimeout",
-                  Long.toString(SILENCE.toSeconds())));
-      session.execute("SET lock_timeout = " + LOCK_WAIT.toMillis());
-      return new Login(session, true);
+      return new Login(enterDatabase(scope), true);
     } catch (SQLException e) {
       boolean hasWaited = System.nanoTime() - began >= LOCK_WAIT.toNanos();
       if (!(Database.isUnavailable(e) && hasWaited) && !SourceStop.refused(e)) {
@@ -160,6 +157,24 @@ final class WalReceiver {
       }
       return new Login(source.openPhysical(scope, name, PhysicalWalStream.TIMEOUT_SETTING), false);
     }
+  }
+
+  private Session enterDatabase(Scope scope) throws SQLException {
+    Session session =
+        source.open(
+            scope,
+            "keeper",
+            Map.of(
+                "replication",
+                "database",
+                "preferQueryMode",
+                "simple",
+                "ApplicationName",
+                name,
+                "socketTimeout",
+                Long.toString(SILENCE.toSeconds())));
+    session.execute("SET lock_timeout = " + LOCK_WAIT.toMillis());
+    return session;
   }
 
   private void createSlot(Session session) throws SQLException {
@@ -171,7 +186,7 @@ final class WalReceiver {
       return Optional.of(
           new View(
               asked.examine(disk.ask(Keeper::stored).slot()),
-              asked.ruleAfter(disk.ask(Keeper::rule))));
+              asked.ruleAfter(disk.ask(Keeper::rule), () -> false)));
     } catch (SQLException e) {
       if (Database.isLockWait(e)) {
         createSlot(asked.session()); // An error drops the session's temporary slots.
@@ -186,18 +201,31 @@ final class WalReceiver {
     return asked.examineBlindly(disk.ask(Keeper::stored).history());
   }
 
-  /** Nothing is trimmed, and no catalogs are read, until the keeper knows which server this is. */
+  /**
+   * Nothing is trimmed, and no catalogs are read, until the keeper knows which server this is. It
+   * logs in while it still confirms, since a login trigger's commit may wait for it.
+   */
   private void failOnceUnlocked(Scope parent) throws InterruptedException, IOException {
     while (true) {
       Thread.sleep(LOCK_WAIT.toMillis());
-      Scope scope = parent.own(new Scope());
+      Scope scope = role.own(new Scope());
+      AtomicBoolean isKept = new AtomicBoolean();
+      AutoCloseable unlessKept =
+          parent.own(
+              () -> {
+                if (!isKept.get()) {
+                  role.release(scope);
+                }
+              });
       try {
-        KeeperSession asked = new KeeperSession(source.open(scope, "keeper"));
+        KeeperSession asked = new KeeperSession(enterDatabase(scope));
         asked.lowestRestart();
         asked.rule();
+        isKept.set(true);
+        prepared.set(Optional.of(new Prepared(scope, asked.session())));
         throw new IOException("the source's database answers again");
       } catch (SQLException e) {
-        parent.release(scope);
+        parent.release(unlessKept);
       }
     }
   }
@@ -268,10 +296,7 @@ final class WalReceiver {
     for (Lsn synced = disk.confirmable(); ; ) {
       if (!synced.equals(Lsn.ZERO)) {
         wal.confirm(synced);
-        if (!isConfirming) {
-          proof.caughtUp();
-          isConfirming = true;
-        }
+        isConfirming = true;
       }
       UnsyncedWal.Entry entry = unsynced.take();
       InjectionPoints.reach("keeper-before-sync");
