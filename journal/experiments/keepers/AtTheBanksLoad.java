@@ -1,7 +1,9 @@
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,13 +31,22 @@ import tidemark.node.status.StatusClient;
  * <pre>java -cp '.build/lib/*' AtTheBanksLoad.java PG_RECEIVEWAL RATE WAY...</pre>
  *
  * <p>The ways are {@code keepers}, {@code receivers} and {@code faults}, which follows keepers; or
- * {@code standby} by itself, which runs no Tidemark. A commit's time counts from when it was due.
+ * {@code standby} by itself, which runs no Tidemark; or {@code turns}, in which the first two take
+ * turns and are traced; or {@code tail}, which times a promotion. A commit's time counts from when it was due.
  */
 public class AtTheBanksLoad {
   static final Postgres.Version VERSION = Postgres.Version.V18;
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   static final Map<String, String> SETTINGS = Map.of("shared_buffers", "2GB", "max_wal_size", "16GB", "checkpoint_timeout", "1h");
   static final String BOOKS = "SELECT count(*), sum(amount), (SELECT sum(abs(balance)) FROM accounts) FROM postings";
+  static final String RECEIVERS = "ANY 2 (a, b, c)";
+  static final int ROUNDS = Integer.getInteger("rounds", 3);
+
+  /** A keeper cannot stream while its slot's name is taken. */
+  static final String TAKE_SLOT =
+      "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = '%1$s';"
+          + " DO $$ BEGIN LOOP BEGIN PERFORM pg_create_physical_replication_slot('%1$s'); EXIT; EXCEPTION WHEN duplicate_object THEN"
+          + " PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = '%1$s'; END; END LOOP; END $$";
 
   static double rate;
   static Database source;
@@ -84,13 +95,20 @@ public class AtTheBanksLoad {
               .plan(bank.plan(40))
               .set("layout", "tables")
               .set("queue.cap", "64MB")
-              .set("keep-wal", Boolean.toString(ways.get(0).equals("keepers")))
+              .set("keep-wal", Boolean.toString(!ways.get(0).equals("receivers")))
               .start();
       try (LocalCluster unused = cluster) {
         cluster.awaitReadable(TIMEOUT);
+        if (ways.equals(List.of("tail"))) {
+          promoteATail(server, replica);
+          return;
+        }
         for (String way : ways) {
           if (way.equals("faults")) {
             faults();
+            continue;
+          } else if (way.equals("turns")) {
+            takeTurns(receiver);
             continue;
           } else if (!way.equals(ways.get(0))) {
             waitFor("", 0);
@@ -114,14 +132,88 @@ public class AtTheBanksLoad {
 
   static void besideReceivers(String program) throws Exception {
     try (Scratch scratch = Scratch.create("receivers")) {
-      for (String name : List.of("a", "b", "c")) {
-        Path folder = Files.createDirectory(scratch.folder().resolve(name));
-        ChildProcess.start(scratch, name, List.of(program, "--synchronous", "-D", folder.toString(), "-d", source.uri() + "?application_name=" + name));
-      }
-      waitFor("ANY 2 (a, b, c)", 3);
+      startReceivers(scratch, program);
+      waitFor(RECEIVERS, 3);
       measure("receivers");
       waitFor("", 0);
     }
+  }
+
+  /** Returns the first. */
+  static ChildProcess startReceivers(Scratch scratch, String program) throws Exception {
+    List<ChildProcess> all = new ArrayList<>();
+    for (String name : List.of("a", "b", "c")) {
+      Path folder = Files.createDirectory(scratch.folder().resolve(name));
+      all.add(ChildProcess.start(scratch, name, List.of(program, "--synchronous", "-D", folder.toString(), "-d", source.uri() + "?application_name=" + name)));
+    }
+    return all.get(0);
+  }
+
+  /** On the same warm nodes. With both kinds streaming, the disk and the source have the same to do whichever is waited for. */
+  static void takeTurns(String program) throws Exception {
+    String keepers = status().protection().synchronousStandbyNames();
+    long keeper = cluster.node("queue1").pid();
+    waitFor(keepers, 3);
+    bank.startLoad();
+    Wait.sleep(Duration.ofSeconds(15));
+    catchUp();
+    Map<String, String> lines = new LinkedHashMap<>();
+    for (int round = 0; round < ROUNDS; round++) {
+      waitFor(keepers, 3);
+      turn(lines, "keepers", round == 1 ? keeper : 0);
+      try (Scratch scratch = Scratch.create("receivers")) {
+        long receiver = startReceivers(scratch, program).pid();
+        for (int i = 0; i < 2; i++) {
+          boolean forKeepers = (i + round) % 2 == 0;
+          waitFor("", 0);
+          waitFor(forKeepers ? keepers : RECEIVERS, 3);
+          turn(lines, forKeepers ? "keepers beside receivers" : "receivers beside keepers", 0);
+        }
+        waitFor(RECEIVERS, 3);
+        for (String name : source.rows("SELECT slot_name FROM pg_replication_slots WHERE slot_name ^@ 'tidemark_keeper'")) {
+          source.execute(TAKE_SLOT.formatted(name));
+        }
+        turn(lines, "receivers", round == 1 ? receiver : 0);
+        waitFor("", 0);
+      }
+      source.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name ^@ 'tidemark_keeper'");
+    }
+    lines.forEach((way, line) -> System.out.println(way + ":" + line));
+  }
+
+  static void turn(Map<String, String> lines, String way, long traced) throws Exception {
+    bank.startLoad();
+    Wait.sleep(Duration.ofSeconds(2));
+    bank.takeCommitMicros();
+    Wait.sleep(Duration.ofSeconds(4));
+    lines.merge(way, " %.2f".formatted(bank.takeCommitMicros().getValueAtPercentile(50) / 1e3), String::concat);
+    if (traced != 0) {
+      Process trace = new ProcessBuilder("python3", "journal/experiments/keepers/trace.py", Long.toString(traced)).redirectErrorStream(true).start();
+      lines.put(way + " traced", " " + new String(trace.getInputStream().readAllBytes()).strip());
+    }
+    catchUp();
+  }
+
+  static void promoteATail(Postgres server, Database replica) {
+    waitFor(status().protection().synchronousStandbyNames(), 3);
+    cluster.awaitLsn(bank.buildBacklog(1000), TIMEOUT);
+    await("protection", () -> status().protection().isProtected());
+    cluster.node("capture1").kill();
+    long began = bank.buildBacklog(1).bits();
+    long written = 0;
+    while (written < 50_000_000) {
+      written = bank.buildBacklog(1000).bits() - began;
+    }
+    String books = source.value(BOOKS);
+    server.kill();
+    cluster.node("capture1").restart();
+    Wait.sleep(Duration.ofSeconds(6));
+    long started = System.nanoTime();
+    int code = cluster.command("promote", "--source-lost", "--yes").awaitExit(TIMEOUT);
+    System.out.printf(
+        "a tail of %.1f MB: promote exits with %d after %.2f s; %s; same books: %s%n",
+        written / 1e6, code, (System.nanoTime() - started) / 1e9,
+        cluster.node("capture1").log().lines().filter(line -> line.contains("queued the tail")).toList(), books.equals(replica.value(BOOKS)));
   }
 
   static void waitFor(String names, int standbys) {

@@ -171,10 +171,10 @@ class DisasterTest {
         kept.protect();
       }
       try (RecordedLoad load = new RecordedLoad(kept.source(), round.seed())) {
-        load.awaitTransfers(100 + random.nextInt(400));
+        load.awaitTransfers(200 + random.nextInt(1000));
         List<ChildProcess> queues = kept.cluster().nodesWith("queue");
         strike(round.fault(), queues.get(random.nextInt(queues.size())), kept, power);
-        load.awaitTransfers(random.nextInt(200));
+        load.awaitTransfers(random.nextInt(300));
         load.hurry();
         load.awaitTransfers(random.nextInt(60));
         strike(round.disaster(), kept, load, power);

@@ -20,6 +20,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.PGConnection;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.RealTables;
@@ -47,10 +49,12 @@ class KeeperTest {
       "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 
   @SideBySide
-  @Test
-  void nothingOfTidemarksDeadlocksWithCommitsThatWait() throws Exception {
-    // After the switchover it is a replica of real tables.
-    Postgres server = RealTables.startServer(Postgres.Version.V18);
+  @ParameterizedTest
+  @EnumSource
+  void nothingOfTidemarksDeadlocksWithCommitsThatWait(Layout layout) throws Exception {
+    // After the switchover it is a replica.
+    Postgres server =
+        layout == Layout.TABLES ? RealTables.startServer(Postgres.Version.V18) : Kept.startSource();
     Database source = server.createDatabase("ledger");
     source.execute(TABLE, "CREATE TABLE rates (id int PRIMARY KEY, v int DEFAULT 1 CHECK (v > 0))");
     // A released name must never change, since operators have it in their settings.
@@ -60,7 +64,7 @@ class KeeperTest {
     Future<?> row = awaitWaiting(source, "INSERT INTO postings VALUES (1)", 1);
     Future<?> ddl = awaitWaiting(source, "ALTER TABLE rates ADD COLUMN note text", 2);
 
-    try (Kept kept = Kept.start(server, Layout.TABLES, it -> it)) {
+    try (Kept kept = Kept.start(server, layout, it -> it)) {
       await(row);
       await(ddl);
       kept.readable().awaitProtected();
@@ -138,6 +142,7 @@ class KeeperTest {
                   .contains("the source's database answers again"));
 
       // Each login's own commit waits for the keeper.
+      assumeTrue(Postgres.Version.DEFAULT.major() >= 17, "there are login triggers");
       kept.source()
           .execute(
               """
@@ -248,8 +253,9 @@ class KeeperTest {
   }
 
   @SideBySide
-  @Test
-  void theyFollowAFailoverButNoRestore() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void theyFollowAFailoverButNoRestore(Layout layout) throws Exception {
     Postgres primary = Kept.startSource();
     Database first = primary.createDatabase("ledger");
     first.execute(TABLE, "SELECT pg_create_physical_replication_slot('standby', true)");
@@ -268,7 +274,7 @@ class KeeperTest {
           "postgresql://postgres@127.0.0.1:%d,127.0.0.1:%d/ledger"
               .formatted(primary.port(), standby.port());
       try (Kept kept =
-          Kept.start(primary, Layout.TABLES, it -> it.shape(Kept.ONE_KEEPER).set("source", both))) {
+          Kept.start(primary, layout, it -> it.shape(Kept.ONE_KEEPER).set("source", both))) {
         Database second = standby.database("ledger");
         kept.readable().protect();
         Kept.setStandbyNames(standby, kept.protection().synchronousStandbyNames());
