@@ -36,7 +36,7 @@ Both are early commits, since those are stored, and a second attempt at the tail
 
 ## What the simulation found
 
-`KeeperSimulationTest` has one to five keepers under restarts, old and empty disks, full disks, changed lists, failovers and restores. It catches fifteen planted bugs. It had missed [three faults](bugs/a-restored-source-could-take-the-keepers-commits.md), since its restored source never ran on, lost its slot or was followed by capture, and it had no sessions.
+`KeeperSimulationTest` has one to five keepers under restarts, old and empty disks, full disks, changed lists, failovers and restores. It catches eighteen planted bugs. It had missed [three faults](bugs/a-restored-source-could-take-the-keepers-commits.md), since its restored source never ran on, lost its slot or was followed by capture, and it had no sessions.
 
 - **While it was being written:** a keeper that lags when the source is restored cannot tell that from a restart. It follows the new history, and may become the longest. Capture now compares the keepers' WAL first.
 - A keeper that had just started over took its first sight of the list for a change, so a promotion refused for nothing (`COMPLETE:13`).
@@ -137,9 +137,11 @@ Nothing was found by restarts while the replica was down, or by losing capture's
 ## What stays open
 
 - `check` tries the login for `replication` only from its own machine. A lock on a shared catalog stops that login too, as it does a standby's.
-- If one keeper lags and another has lost its disk when the source is restored, both follow it. Only the third can tell, and a promotion without that one claims too much.
+- If the source is restored and every keeper that had its last commits has lost its disk, nothing can tell. Capture logs that it cannot.
+- A byte that rots in a keeper's last file passes for the end of its WAL at the next start, as in PostgreSQL's own.
+- A keeper whose disk has no byte free cannot store a new timeline, and follows a failover only once there is room.
 - A keeper cannot follow a source that has lost its timeline's history file: the error drops its slot.
-- If no keeper that answers has seen a role's or database's `synchronous_commit` before it was reset, none knows of the sessions that kept the former value.
+- A role's `synchronous_commit` that comes and goes between two looks, which are 0.2 s apart, is missed. [Longer ones are not.](bugs/keepers-vouched-for-what-they-had-not-seen.md)
 - No keeper can know that the list was cleared while it could not see the source. The report says so.
 - A single keeper that is behind the queues when the source is restored to between the two follows the new history. Only commits that wait for no keeper can lie there.
 - [DDL that needs a resync](the-whole-tail.md), such as renaming a type, still costs its tables in a tail.

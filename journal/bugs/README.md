@@ -89,6 +89,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A restored source could take the keepers' commits, and an empty disk hid sessions](a-restored-source-could-take-the-keepers-commits.md) |
 | Lost data | [A tail passed over a table that no trigger had reported](a-tail-passed-over-an-unreported-table.md) |
 | Lost data | [Keepers deadlocked with a locked catalog, and claimed commits that waited for none](keepers-deadlocked-or-claimed-too-much.md) |
+| Lost data | [Keepers vouched for what they had not seen](keepers-vouched-for-what-they-had-not-seen.md) |
 | Lost data | [Later commits could pass one that had failed in capture](later-commits-passed-one-that-had-failed.md) |
 | Lost data | [A sync that left a table out emptied the others](a-sync-that-left-a-table-out-emptied-the-others.md) |
 | Lost data | [A ZooKeeper snapshot that failed replaced the whole one](a-failed-snapshot-replaced-a-whole-one.md) |

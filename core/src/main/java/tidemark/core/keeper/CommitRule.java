@@ -99,7 +99,12 @@ public record CommitRule(
     }
     Lsn placed = isUnplaced ? seen.since : seen.since.max(since);
     return new CommitRule(
-        seen.names, seen.exempt, seen.unvouched, isFollowed ? placed : Lsn.MAX, true, liftedBy(seen));
+        seen.names,
+        seen.exempt,
+        seen.unvouched,
+        isFollowed ? placed : Lsn.MAX,
+        true,
+        liftedBy(seen));
   }
 
   private List<Lifted> liftedBy(CommitRule seen) {
@@ -111,6 +116,8 @@ public record CommitRule(
   }
 
   boolean saysTheSame(CommitRule other) {
-    return names.equals(other.names) && exempt.equals(other.exempt) && unvouched.equals(other.unvouched);
+    return names.equals(other.names)
+        && exempt.equals(other.exempt)
+        && unvouched.equals(other.unvouched);
   }
 }

@@ -197,7 +197,8 @@ public final class Keeper {
    */
   private StartOver startOver(Source source) {
     boolean fits = source.flushed().bits() - source.needed().bits() <= capBytes / 2;
-    return new StartOver(fits ? source.needed() : new Lsn(source.flushed().bits() - COMPARED_BYTES));
+    return new StartOver(
+        fits ? source.needed() : new Lsn(source.flushed().bits() - COMPARED_BYTES));
   }
 
   /** The keeper follows that source from now on. {@link #stored} has to be written next. */

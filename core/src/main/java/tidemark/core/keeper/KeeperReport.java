@@ -9,7 +9,8 @@ import tidemark.core.log.Lsn;
  * @param name its name in {@code synchronous_standby_names}
  * @param end it has confirmed nothing beyond this, if it is {@code current}
  * @param readings oldest first
- * @param current whether its disk is known to be neither old nor empty, or it has since caught up with a run that capture has accepted
+ * @param current whether its disk is known to be neither old nor empty, or it has since caught up
+ *     with a run that capture has accepted
  * @param fenced whether it will never confirm anything again
  * @param followed the run of the source that it knows to continue its WAL; empty if there is none
  * @param refusing whether the last server that it could compare had other WAL

@@ -6,8 +6,8 @@ import java.util.List;
  * The sessions that may have kept a {@code synchronous_commit = off} which a keeper has never seen.
  *
  * <p>Nothing shows another session's value, or a setting that has been taken back. The source only
- * counts the changes of any settings of roles and databases. If that count has moved while the keeper
- * did not watch, each session that is there may have had such a setting, until it ends.
+ * counts the changes of any settings of roles and databases. If that count has moved while the
+ * keeper did not watch, each session that is there may have had such a setting, until it ends.
  *
  * @param changes that count at the keeper's last look. A crash of the source makes it zero.
  */

@@ -236,7 +236,8 @@ class KeeperTest {
       kept.replication().run().restart();
       String session = "session " + pooled.unwrap(PGConnection.class).getBackendPID();
       kept.awaitUnprotected(session);
-      assertThat(kept.promote(1)).contains("while no keeper watched", session, "Nothing was changed");
+      assertThat(kept.promote(1))
+          .contains("while no keeper watched", session, "Nothing was changed");
     }
     kept.awaitProtected();
   }

@@ -12,4 +12,8 @@ import tidemark.core.keeper.KeeperReport;
  * @param uncovered a sentence for each table whose rows could not be decoded without the source
  */
 public record KeeperAnswer(
-    KeeperReport report, boolean confirming, boolean watching, String problem, List<String> uncovered) {}
+    KeeperReport report,
+    boolean confirming,
+    boolean watching,
+    String problem,
+    List<String> uncovered) {}

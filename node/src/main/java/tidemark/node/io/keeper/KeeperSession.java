@@ -144,7 +144,8 @@ public record KeeperSession(Session session) {
                 && !before.suspectsAll(changes.count(), knowsEach)
             ? List.of()
             : session.list(LOGINS, row -> new CommitRule.Login(row.getInt(1), row.getLong(2)));
-    seen = seen.withSessionsOf(former, logins).with(before.after(changes.count(), knowsEach, logins));
+    seen =
+        seen.withSessionsOf(former, logins).with(before.after(changes.count(), knowsEach, logins));
     return seen.exempt().equals(former.exempt()) && seen.unvouched().equals(before)
         ? seen
         : CommitRule.seen(seen.names(), seen.exempt(), session.lsn(INSERTED))
