@@ -10,6 +10,7 @@ The last line has both figures. Exit code: 0 the goal is met, 1 it is missed or 
 """
 import argparse
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -22,6 +23,7 @@ from rig import OPTIONS, PG_BIN, Postgres, Profile, Repeat, Result, Rig, Stopped
 
 Case = Callable[[Rig], Result]
 CASES: dict[str, Case] = {}
+CLONE_NEWNET = 0x40000000
 COLUMNS = "id bigint NOT NULL, account int, amount int, booked date, memo text"
 
 
@@ -333,6 +335,25 @@ def outage_ddl(rig: Rig) -> Result:
     """Both are down while 1,000 DDL statements are made among the transfers, beside 500 tables."""
     rig.follow(*many_tables(500))
     return rig.watch(lambda: outage(rig, lambda: paced(rig, migrations(scaled(1000)), 50)), figure="time to catch up")
+
+
+@case
+def replica_returns(rig: Rig) -> Result:
+    """No packet passes between Tidemark and the replica for 15 s. It needs root, ip and nft, and makes a network of its own."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        raise RuntimeError("cannot make a network namespace")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    rig.replica_host = "127.0.0.2"
+    OPTIONS.replica.append("listen_addresses = '127.0.0.1, 127.0.0.2'")
+    rig.follow()
+
+    def cut() -> float:
+        subprocess.run(["nft", "table ip cut { chain in { type filter hook input priority 0; ip daddr 127.0.0.2 drop; ip saddr 127.0.0.2 drop; }; }"], check=True)
+        time.sleep(15 * OPTIONS.scale)
+        subprocess.run(["nft", "delete table ip cut"], check=True)
+        return now()
+
+    return rig.watch(cut, figure="time to catch up")
 
 
 @case

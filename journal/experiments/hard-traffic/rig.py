@@ -143,8 +143,8 @@ def delay_proxy(port: int, target: int, one_way: float) -> None:
     asyncio.run(main())
 
 
-def uri(port: int, user: str = "postgres", database: str = "postgres") -> str:
-    return f"postgresql://{user}@127.0.0.1:{port}/{database}"
+def uri(port: int, user: str = "postgres", database: str = "postgres", host: str = "127.0.0.1") -> str:
+    return f"postgresql://{user}@{host}:{port}/{database}"
 
 
 class Postgres:
@@ -329,6 +329,7 @@ class Rig(contextlib.ExitStack):
     node: Any = None
     standby: Any = None
     replica: Any = None
+    replica_host = "127.0.0.1"
     deaths = 0
 
     def __init__(self) -> None:
@@ -379,7 +380,7 @@ class Rig(contextlib.ExitStack):
         self.replica = self.server("replica", self.library() + "\n".join(OPTIONS.replica))
         source, replica = (self.far(s) if far == name else s.port for name, s in (("source", self.source), ("replica", self.replica)))
         self.config = self.folder / "tidemark.toml"
-        self.config.write_text(f'source = "{uri(source)}"\nreplica = "{uri(replica)}"\nlayout = "{OPTIONS.layout}"\n' + "\n".join(OPTIONS.set) + "\n")
+        self.config.write_text(f'source = "{uri(source)}"\nreplica = "{uri(replica, host=self.replica_host)}"\nlayout = "{OPTIONS.layout}"\n' + "\n".join(OPTIONS.set) + "\n")
         self.callback(self.kill)
 
     def start(self) -> None:

@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 
 /**
@@ -49,6 +50,10 @@ public final class CuttableProxy implements AutoCloseable {
   private final Scratch scratch = Scratch.create("wire");
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private final int port = scratch.reservePorts();
+  private final Set<ServerSocket> listeners = ConcurrentHashMap.newKeySet();
+  private final IntSupplier firstTarget;
+  private final int ports;
+  private final AtomicInteger departures = new AtomicInteger();
   private Cut cut = Cut.NONE;
   private long withheld;
 
@@ -59,11 +64,28 @@ public final class CuttableProxy implements AutoCloseable {
 
   /** Forwards some ports in a row, such as those of a node. */
   public CuttableProxy(IntSupplier firstTarget, int ports) {
+    this.firstTarget = firstTarget;
+    this.ports = ports;
+    listen();
+  }
+
+  /**
+   * Takes no connection until {@link #listen}. The present ones stay open and silent for good, as
+   * they nearly do while TCP pauses after lost packets. Only their end still gets through.
+   */
+  public void leave() {
+    departures.incrementAndGet();
+    listeners.forEach(this::discard);
+    listeners.clear();
+  }
+
+  public void listen() {
     try {
       for (int i = 0; i < ports; i++) {
         int offset = i;
         ServerSocket listener = new ServerSocket(port + i, 200, InetAddress.getLoopbackAddress());
         sockets.add(listener);
+        listeners.add(listener);
         spawn(() -> accept(listener, () -> firstTarget.getAsInt() + offset));
       }
     } catch (IOException e) {
@@ -132,6 +154,7 @@ public final class CuttableProxy implements AutoCloseable {
     private final Socket client;
     private final Socket server = new Socket();
     private final StringBuilder greeting = new StringBuilder();
+    private final int departuresBefore = departures.get();
     private volatile boolean fromNode;
     private volatile boolean fromHead;
 
@@ -158,7 +181,9 @@ public final class CuttableProxy implements AutoCloseable {
       try {
         to.setTcpNoDelay(true);
         for (int length = read(from, buffer); length >= 0; length = read(from, buffer)) {
-          to.getOutputStream().write(buffer, 0, length);
+          if (departures.get() == departuresBefore) {
+            to.getOutputStream().write(buffer, 0, length);
+          }
         }
       } catch (IOException | InterruptedException ended) {
         // Either end may go at any time.

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.net.SocketException;
 import java.net.SocketOption;
 import java.util.List;
 import java.util.Map;
@@ -31,19 +32,40 @@ public class AbortableSockets extends SocketFactory {
 
   /** Ends this process's connections to a server, also those that are still being made. */
   static void abortAllTo(DatabaseUri server) {
-    InetSocketAddress address =
-        new InetSocketAddress(
-            server.keywords().get("host"), Integer.parseInt(server.keywords().get("port")));
     try (Scope closing = new Scope()) {
-      synchronized (TARGETS) {
-        TARGETS.forEach(
-            (socket, target) -> {
-              if (target.getHostString().equals(address.getHostString())
-                  && target.getPort() == address.getPort()) {
-                closing.own(socket);
-              }
-            });
+      socketsTo(server).forEach(closing::own);
+    }
+  }
+
+  /**
+   * Has this process's connections to a server end with a reset. The usual goodbye would queue
+   * behind what TCP has yet to send again, and meanwhile the server would keep their locks.
+   */
+  static void resetOnClose(DatabaseUri server) {
+    for (Socket socket : socketsTo(server)) {
+      try {
+        socket.setSoLinger(true, 0);
+      } catch (SocketException e) {
+        // It is closed already.
       }
+    }
+  }
+
+  static InetSocketAddress addressOf(DatabaseUri server) {
+    return new InetSocketAddress(
+        server.keywords().get("host"), Integer.parseInt(server.keywords().get("port")));
+  }
+
+  private static List<Socket> socketsTo(DatabaseUri server) {
+    InetSocketAddress address = addressOf(server);
+    synchronized (TARGETS) {
+      return TARGETS.entrySet().stream()
+          .filter(
+              each ->
+                  each.getValue().getHostString().equals(address.getHostString())
+                      && each.getValue().getPort() == address.getPort())
+          .map(Map.Entry::getKey)
+          .toList();
     }
   }
 

@@ -9,6 +9,7 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.ReturnWatch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.layouts.Layouts;
@@ -124,6 +125,11 @@ public final class Replica {
     Layouts.require(copy, session);
     layout().admit(session);
     return session;
+  }
+
+  /** {@code work} is what the session does there, such as "applying to". */
+  public ReturnWatch watchForReturn(Scope scope, String work, Session session) {
+    return new ReturnWatch(scope, work + " " + copy.name(), session, copy.uri());
   }
 
   public SiteLayout layout() {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import tidemark.core.apply.LockPool;
 import tidemark.core.controller.ChannelProblem;
 import tidemark.core.log.TimedLsn;
+import tidemark.node.base.postgres.ReturnWatch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.CopyNotBuiltException;
@@ -24,6 +25,7 @@ public final class ReplicaBackends {
   private static final long OWNERS_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Session session;
+  private final ReturnWatch returnWatch;
   private boolean ownsViews;
   private long ownedNanos = System.nanoTime();
 
@@ -31,6 +33,7 @@ public final class ReplicaBackends {
     session = replica.openForKeys(scope, "watch");
     session.execute("RESET enable_seqscan; RESET enable_hashjoin");
     ownsViews = new DemotedRole(session).takeViewsBack();
+    returnWatch = replica.watchForReturn(scope, "applying to", session);
   }
 
   public Session session() {
@@ -87,9 +90,10 @@ public final class ReplicaBackends {
 
   /**
    * Fails if the server has restarted, which may have taken back the latest commits, or if our role
-   * has been demoted.
+   * has been demoted. It is due several times a second.
    */
   public void ping() throws SQLException {
+    returnWatch.expect();
     DemotedRole role = new DemotedRole(session);
     role.requireNewerSession();
     if (!ownsViews || System.nanoTime() - ownedNanos > OWNERS_NANOS) {

@@ -19,6 +19,7 @@ import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.ReturnWatch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
@@ -139,10 +140,12 @@ public final class CopyConnection {
     promoted.foundUnpromoted(copy.uri());
     hasLoggedPromotion = false;
     startMaintenance(scope);
+    ReturnWatch returnWatch = replica.watchForReturn(scope, "publishing on", session.session());
     CopyEvent.Answer answer;
     long renewedNanos = System.nanoTime();
     do {
       CopyAction action = controller.take(CopyAction.class, name);
+      returnWatch.expect();
       upkeep.runIfDue(); // A session may fail only in answer to an action.
       if (System.nanoTime() - peersReadNanos > PEERS_NANOS) {
         readPromotedPeers(session);
@@ -155,6 +158,7 @@ public final class CopyConnection {
       if (answer instanceof CopyEvent.Published published) {
         highest = highest.max(published.consistent().lsn());
       }
+      returnWatch.rest();
       controller.post(answer);
     } while (!(answer instanceof CopyEvent.Disconnected));
   }
