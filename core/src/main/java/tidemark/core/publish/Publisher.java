@@ -75,7 +75,4 @@ public final class Publisher {
     consistent = now;
   }
 
-  public TimedLsn consistent() {
-    return consistent;
-  }
 }

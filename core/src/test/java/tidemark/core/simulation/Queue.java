@@ -120,9 +120,6 @@ final class Queue {
     return trimmed == 0 ? start : frames.get(trimmed - 1).end();
   }
 
-  QueueOffset start() {
-    return start;
-  }
 
   List<Frame> untrimmed() {
     return List.copyOf(frames.subList(trimmed, synced));

@@ -26,8 +26,4 @@ final class ReadsNeverGoBack implements Promise {
     }
   }
 
-  /** The highest LSN that a reader of the site may have seen. */
-  Lsn highest(Site site) {
-    return highest.containsKey(site) ? highest.get(site).lsn() : Lsn.ZERO;
-  }
 }

@@ -5,13 +5,11 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Tuple;
 
 /**
- * Builds one job for the extension. It can be used again after {@link #clear}, by one thread.
+ * Builds one job for the extension. It belongs to one thread.
  *
  * <p>Tables and kinds may come in any order. For each table the extension writes deletes, then
  * updates, then moves, then inserts. A job names each stored row at most once, as it was before the
  * job.
- *
- * <p>A row is a {@link Tuple}, or the bytes of one from its {@link Tuple#offset} on.
  */
 public final class JobEncoder {
   /** The extension refuses a larger job. */
@@ -35,7 +33,6 @@ public final class JobEncoder {
   private final ByteWriter out;
   private final int mostSegmentRows;
   private TargetTable table;
-  private int rows;
 
   /** The open segment's kind, where its header and its rows begin, and how many rows it has. */
   private int kind = NO_SEGMENT;
@@ -68,27 +65,18 @@ public final class JobEncoder {
     return begin('I').copy(row).end();
   }
 
-  public JobEncoder insert(byte[] array, int offset, int length) {
-    return begin('I').copy(array, offset, length).end();
-  }
 
   /** Replaces the row with the same key. Its unchanged TOAST values are not written again. */
   public JobEncoder update(Tuple row) {
     return begin('U').copy(row).end();
   }
 
-  public JobEncoder update(byte[] array, int offset, int length) {
-    return begin('U').copy(array, offset, length).end();
-  }
 
   /** Deletes the row with the same key or, in a keyless table, one with the same values. */
   public JobEncoder delete(Tuple row) {
     return begin('D').copy(row).end();
   }
 
-  public JobEncoder delete(byte[] array, int offset, int length) {
-    return begin('D').copy(array, offset, length).end();
-  }
 
   /**
    * Replaces the row that has the key of {@code old} by one with another key, and keeps its
@@ -102,14 +90,10 @@ public final class JobEncoder {
   /** Adds all changes of another job, so that several threads can each encode a part of one. */
   public JobEncoder append(JobEncoder other) {
     out.bytes(other.array(), 0, other.size());
-    rows += other.rows;
     kind = NO_SEGMENT;
     return this;
   }
 
-  public int rows() {
-    return rows;
-  }
 
   public int size() {
     return out.size();
@@ -124,12 +108,6 @@ public final class JobEncoder {
     return out.toArray();
   }
 
-  public void clear() {
-    out.clear();
-    table = null;
-    rows = 0;
-    kind = NO_SEGMENT;
-  }
 
   private JobEncoder begin(int wanted) {
     if (wanted != kind || segmentRows == mostSegmentRows || out.size() - rowsAt >= SEGMENT_BYTES) {
@@ -147,20 +125,16 @@ public final class JobEncoder {
     return this;
   }
 
-  private JobEncoder copy(Tuple row) {
-    return copy(row.array(), row.offset(), Short.BYTES + row.sizeBytes());
-  }
 
-  private JobEncoder copy(byte[] array, int offset, int length) {
-    out.bytes(array, offset, length);
-    if (Tuple.hasLargeValue(array, offset)) {
+  private JobEncoder copy(Tuple row) {
+    out.bytes(row.array(), row.offset(), Short.BYTES + row.sizeBytes());
+    if (Tuple.hasLargeValue(row.array(), row.offset())) {
       out.array()[headerAt + FLAGS_AT] = HAS_LARGE_VALUES;
     }
     return this;
   }
 
   private JobEncoder end() {
-    rows++;
     out.int32At(headerAt, out.size() - rowsAt).int32At(headerAt + ROWS_AT, ++segmentRows);
     return this;
   }

@@ -136,15 +136,6 @@ public final class ToastValues {
     return heldBytes;
   }
 
-  public void clear() {
-    if (heldBytes > 0) {
-      values.clear();
-      heldBytes = 0;
-      file = null;
-      hasAskedForFile = false;
-      filedBytes = 0;
-    }
-  }
 
   /** The value as it is stored, which may be compressed. */
   Optional<DatumReader> find(int valueId, Decompressor budget) {

@@ -109,8 +109,7 @@ public final class ConfigFile {
                 .orElse(Accepted.NOTHING));
     int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
     // "physical" keeps that decoder on a minor release that has not been checked, where "auto"
-    // falls
-    // back to the walsender: a p99 of 32 ms against 200 or more on the workload bank. It is off
+    // falls back to the walsender: a p99 of 32 ms against 200 or more on the workload bank. It is off
     // since such a release may have changed the WAL. Turn it on once its notes show no such change.
     // See journal/the-default-decoder.md.
     Decoding decoding =
@@ -265,8 +264,7 @@ public final class ConfigFile {
   }
 
   private static Config.Apply apply(TomlSection section) {
-    Config.Apply apply =
-        new Config.Apply(
+    return new Config.Apply(
             section.get("connections", TomlSection.number(1, 1000)).orElse(24),
             // A skew bounds how far channels run ahead of a stalled one. Readers gain nothing,
             // since they see whole transactions either way, so it is off and the others keep
@@ -282,7 +280,6 @@ public final class ConfigFile {
             section
                 .get("cutoff-cap", value -> Quantity.bytes(TomlSection.text(value)))
                 .orElse(16L << 30));
-    return apply;
   }
 
   private List<NodeConfig> members(TomlSection nodes) {

@@ -174,11 +174,6 @@ public final class SchemaHistory {
     return catalog;
   }
 
-  /** The last commit that has an entry. It need not have reached any queue. */
-  public Lsn lastCommit() throws Exception {
-    NavigableMap<Long, Boolean> whole = entries(zooKeeper.children(folder));
-    return whole.isEmpty() ? Lsn.ZERO : new Lsn(whole.lastKey());
-  }
 
   /**
    * Adds a catalog. From time to time this also deletes the entries that are no longer needed.

@@ -190,19 +190,6 @@ public record Definitions(List<Item> items) {
       return kind == Kind.DOMAIN && definition.equals("CHECK (VALUE IS DISTINCT FROM NULL)");
     }
 
-    public Constraint on(Relation table) {
-      return new Constraint(
-          table.owner(),
-          kind,
-          table.name(),
-          name,
-          definition,
-          valid,
-          index,
-          referenced,
-          portability,
-          callsVolatile);
-    }
 
     public String subject() {
       return "constraint %s on %s".formatted(name, target);
