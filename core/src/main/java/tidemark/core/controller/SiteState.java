@@ -27,7 +27,6 @@ import tidemark.core.schema.Catalog;
 final class SiteState {
   private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final long SETTLE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Sample(long nanos, Lsn consistent) {}
 
@@ -47,6 +46,7 @@ final class SiteState {
   private final List<CopyState> copies;
   private final List<List<CopyState>> byShard;
   private final PublishedCatalogs catalogs;
+  private final MovedRowFloors movedRows;
   private final ClosedTableHistory closedTables = new ClosedTableHistory();
 
   /** For each shard, the copy that answers readers. */
@@ -66,13 +66,7 @@ final class SiteState {
   /** Never falls. */
   private TimedLsn highestPublished = TimedLsn.ZERO;
 
-  /**
-   * The same a second or two ago. When a moved row comes late, one copy gets it first and the site
-   * publishes it, while the other's last report still says that it waits.
-   */
-  private Lsn settled = Lsn.ZERO;
 
-  private Sample settling;
 
   /**
    * Whether the site has been open in this term, so that {@link #highestPublished} covers all that
@@ -132,7 +126,6 @@ final class SiteState {
   SiteState(ClusterSpec cluster, ClusterSpec.Site spec, long nowNanos) {
     this.cluster = cluster;
     this.spec = spec;
-    settling = new Sample(nowNanos, Lsn.ZERO);
     catalogs = new PublishedCatalogs(cluster.firstCatalog(), spec.waitsForClosedTables());
     copies =
         spec.copies().stream()
@@ -143,6 +136,7 @@ final class SiteState {
             .mapToObj(
                 shard -> copies.stream().filter(copy -> copy.shard().number() == shard).toList())
             .toList();
+    movedRows = new MovedRowFloors(byShard, nowNanos);
     read = byShard.stream().map(shard -> shard.get(0)).toArray(CopyState[]::new);
   }
 
@@ -345,10 +339,7 @@ final class SiteState {
       storedUnwaited = highestProposed;
       step.add(new Action.StoreUnwaited(name(), storedUnwaited));
     }
-    if (step.since(settling.nanos()) > SETTLE_NANOS) {
-      settled = settling.consistent();
-      settling = new Sample(step.now(), highestPublished.lsn());
-    }
+    movedRows.review(highestPublished.lsn(), step);
     if (history.isEmpty() || step.since(history.getLast().nanos()) > SAMPLE_NANOS) {
       history.add(new Sample(step.now(), consistent.lsn()));
       observeClosedTables();
@@ -481,48 +472,16 @@ final class SiteState {
 
   List<CopyReport> reports(long nowNanos) {
     Lsn published = highestPublished.lsn();
-    List<Lsn> skipped = byShard.stream().map(shard -> skippedBy(shard, nowNanos)).toList();
+    Function<CopyState, Lsn> floors = movedRows.at(nowNanos);
     boolean promoted = isPromoted();
     List<CopyReport> reports = new ArrayList<>();
     for (CopyState copy : copies) {
-      // Rows that key updates have moved below this LSN may be gone: another shard has skipped
-      // them, or they have been removed.
-      Lsn floor = removedFor(copy, nowNanos);
-      for (int shard = 0; shard < skipped.size(); shard++) {
-        floor = shard == copy.shard().number() ? floor : floor.max(skipped.get(shard));
-      }
-      reports.add(copy.report(published, floor, cluster.giveUp(), promoted, nowNanos));
+      reports.add(copy.report(published, floors.apply(copy), cluster.giveUp(), promoted, nowNanos));
     }
     return reports;
   }
 
-  /**
-   * Rows that the site has published may have been removed. But a slow copy of another shard has
-   * yet to hand over its own, and a copy whose peer serves the readers can wait for that.
-   */
-  private Lsn removedFor(CopyState copy, long nowNanos) {
-    if (copiesOf(copy.shard().number()).stream()
-        .noneMatch(peer -> peer.confirmed().lsn().covers(settled))) {
-      return settled;
-    }
-    return copies.stream()
-        .filter(other -> !other.shard().equals(copy.shard()))
-        .filter(other -> other.mayApplyMore(nowNanos) && !other.awaitsRow())
-        .map(other -> other.consistent().lsn().max(other.floor()))
-        .reduce(settled, Lsn::min);
-  }
 
-  /**
-   * Up to here, no copy of the shard will hand over a row that it has not. A floor alone does not
-   * show that: another copy may have none, and one that is still below its floor may only be slow.
-   */
-  private static Lsn skippedBy(List<CopyState> shard, long nowNanos) {
-    return shard.stream()
-        .filter(copy -> copy.mayApplyMore(nowNanos))
-        .map(copy -> copy.floor().min(copy.consistent().lsn()))
-        .reduce(Lsn::min)
-        .orElseGet(() -> shard.stream().map(CopyState::floor).reduce(Lsn.ZERO, Lsn::max));
-  }
 
   ClusterSnapshot.Site snapshot(
       WatermarkTracker watermarks,

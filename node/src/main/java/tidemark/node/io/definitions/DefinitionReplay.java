@@ -53,11 +53,6 @@ public final class DefinitionReplay {
 
   private static final List<String> WITH_OTHERS_NAMES = List.of("DEFAULT", "PROTECTION", "RULE");
 
-  private static final Map<String, FormerNames.Kind> RENAMED_BACK =
-      Map.of(
-          "RELATION", FormerNames.Kind.TABLE,
-          "TYPE", FormerNames.Kind.TYPE,
-          "ROUTINE", FormerNames.Kind.ROUTINE);
 
   private static final Map<String, Class<? extends Definitions.Item>> FOR_READERS =
       Map.of(
@@ -73,44 +68,10 @@ public final class DefinitionReplay {
           "sequences", Definitions.Sequence.class,
           "statements", Definitions.Statement.class);
 
-  private static final List<String> RIGHTS_AND_CODE =
-      List.of(
-          "FUNCTION",
-          "OWNER",
-          "CODE",
-          "PROTECTION",
-          "POLICY",
-          "LATE_OWNER",
-          "REVOCATION",
-          "GRANT",
-          "SECURITY_DEFINER");
 
-  private record Item(String list, JsonNode fields) {
-    int owner() {
-      return fields.get("owner").asInt();
-    }
-
-    boolean isStatement(String stage) {
-      return list.equals("statements") && fields.get("stage").asText().equals(stage);
-    }
-
-    boolean isPrivilege() {
-      return isStatement("REVOCATION")
-          || (isStatement("GRANT") && fields.get("subject").asText().startsWith("a grant on "));
-    }
-
-    Item withSql(String sql) {
-      return new Item(list, fields.<ObjectNode>deepCopy().put("sql", sql));
-    }
-
-    /** A report has only the roles of its own objects, so none is ever taken away. */
-    boolean makesRole() {
-      return isStatement("FOUNDATION") && fields.get("subject").asText().startsWith("role ");
-    }
-  }
 
   /** What a report has done to the items of one object. */
-  private record Edit(Set<Item> removed, Set<Item> added) {}
+  private record Edit(Set<ReplayedItem> removed, Set<ReplayedItem> added) {}
 
   /**
    * A report that has been taken in.
@@ -121,10 +82,10 @@ public final class DefinitionReplay {
 
   private final DefinitionReading reading;
   private final ObjectNode body;
-  private final Set<Item> original;
+  private final Set<ReplayedItem> original;
   private final Set<Integer> originalOwners;
-  private final Set<Item> items = new LinkedHashSet<>();
-  private final Map<Integer, Set<Item>> byOwner = new HashMap<>();
+  private final Set<ReplayedItem> items = new LinkedHashSet<>();
+  private final Map<Integer, Set<ReplayedItem>> byOwner = new HashMap<>();
   private final NavigableMap<Long, List<Past>> byTransaction = new TreeMap<>();
 
   /** The objects that have changed, and could not be printed since. */
@@ -147,7 +108,7 @@ public final class DefinitionReplay {
   public DefinitionReplay(DefinitionReading reading) {
     this.reading = reading;
     body = DefinitionTree.of(reading.body());
-    itemsOf(body).forEach(this::add);
+    ReplayedItem.allOf(body).forEach(this::add);
     original = new HashSet<>(items); // Set.copyOf would probe past thousands of near hashes.
     originalOwners = new HashSet<>(byOwner.keySet());
     changed.addAll(byOwner.keySet());
@@ -176,14 +137,14 @@ public final class DefinitionReplay {
   private Map<Integer, Edit> replace(Set<Integer> owners, Redefined report, boolean unread) {
     List<Past> concurrent = missedBy(report.snapshot());
     Set<Integer> printed = new HashSet<>();
-    List<Item> news = List.of();
+    List<ReplayedItem> news = List.of();
     boolean missesUnknown = mayHaveMissedPruned(report.snapshot());
     if (!report.body().isEmpty()) {
       ObjectNode part = DefinitionPrinter.bodyOf(report);
       missesUnknown |= part.has("before_installation");
       printed.addAll(owners);
       part.path("busy").forEach(id -> printed.remove(id.asInt()));
-      news = new ArrayList<>(itemsOf(part));
+      news = new ArrayList<>(ReplayedItem.allOf(part));
       if (part.path("only_privileges").asBoolean() && !report.oldSnapshot()) {
         printed.addAll(completeFromEarlier(Sets.difference(owners, printed), news));
       }
@@ -207,9 +168,9 @@ public final class DefinitionReplay {
               || mayHaveMissedPruned(report.snapshot())
               || concurrent.stream().anyMatch(other -> !canMerge(report, owners, other));
     }
-    Map<Integer, Set<Item>> wanted = new HashMap<>();
+    Map<Integer, Set<ReplayedItem>> wanted = new HashMap<>();
     printed.forEach(owner -> wanted.put(owner, new LinkedHashSet<>()));
-    for (Item item : news) {
+    for (ReplayedItem item : news) {
       if (printed.contains(item.owner())) {
         wanted.get(item.owner()).add(item);
       } else if (item.makesRole() || item.list().equals("authors")) {
@@ -225,10 +186,10 @@ public final class DefinitionReplay {
    * For a report of {@code GRANT} or {@code REVOKE}, which has only the privileges of what is busy.
    * Adds their other items, where those are up to date, and returns these objects.
    */
-  private Set<Integer> completeFromEarlier(Set<Integer> busy, List<Item> news) {
+  private Set<Integer> completeFromEarlier(Set<Integer> busy, List<ReplayedItem> news) {
     Set<Integer> known =
         Sets.difference(busy, unprinted).stream()
-            .filter(owner -> in("names", itemsOf(owner)).findAny().isPresent())
+            .filter(owner -> ReplayedItem.in("names", itemsOf(owner)).findAny().isPresent())
             .collect(Collectors.toSet());
     news.removeIf(item -> known.contains(item.owner()) && !item.isPrivilege());
     known.stream()
@@ -247,7 +208,7 @@ public final class DefinitionReplay {
    */
   private Set<Integer> inConflict(
       Set<Integer> printed,
-      List<Item> news,
+      List<ReplayedItem> news,
       Redefined report,
       List<Past> concurrent,
       boolean missesUnknown) {
@@ -255,7 +216,7 @@ public final class DefinitionReplay {
     if (!report.oldSnapshot() || !reading.snapshot().seesMoreThan(snapshot)) {
       return Set.of();
     }
-    Map<Integer, List<Item>> after = news.stream().collect(Collectors.groupingBy(Item::owner));
+    Map<Integer, List<ReplayedItem>> after = news.stream().collect(Collectors.groupingBy(ReplayedItem::owner));
     return printed.stream()
         .filter(
             owner ->
@@ -264,30 +225,24 @@ public final class DefinitionReplay {
                         .anyMatch(
                             it -> it.owners().contains(owner) && !it.edits().containsKey(owner)))
         .filter(owner -> after.containsKey(owner) && originalOwners.contains(owner))
-        .filter(owner -> !rightsAndCode(itemsOf(owner)).equals(rightsAndCode(after.get(owner))))
+        .filter(owner -> !ReplayedItem.rightsAndCode(itemsOf(owner)).equals(ReplayedItem.rightsAndCode(after.get(owner))))
         .collect(Collectors.toSet());
   }
 
-  private static Set<String> rightsAndCode(Collection<Item> items) {
-    return items.stream()
-        .filter(item -> RIGHTS_AND_CODE.stream().anyMatch(item::isStatement))
-        .map(item -> item.fields().get("sql").asText())
-        .collect(Collectors.toSet());
-  }
 
   /**
    * A command that renames does nothing else. So if a report shows one rename, the objects that it
    * could not print have only had that name in their text. Only an exact reading is sure to have a
    * view's text and the names in it from one moment.
    */
-  private void noteRename(Set<Integer> skipped, Set<Integer> printed, List<Item> news) {
+  private void noteRename(Set<Integer> skipped, Set<Integer> printed, List<ReplayedItem> news) {
     if (skipped.isEmpty() || !reading.isExact()) {
       return;
     }
-    Map<Integer, List<Item>> after = news.stream().collect(Collectors.groupingBy(Item::owner));
+    Map<Integer, List<ReplayedItem>> after = news.stream().collect(Collectors.groupingBy(ReplayedItem::owner));
     List<Integer> renamed =
         Sets.difference(printed, unprinted).stream()
-            .filter(owner -> isRenamed(itemsOf(owner), after.getOrDefault(owner, List.of())))
+            .filter(owner -> ReplayedItem.isRenamed(itemsOf(owner), after.getOrDefault(owner, List.of())))
             .toList();
     for (int view : skipped) {
       Optional<FormerNames> names =
@@ -295,23 +250,16 @@ public final class DefinitionReplay {
               ? Optional.ofNullable(onlyRenamed.remove(view))
               : creationOfPlainView(view).map(FormerNames::new);
       if (names.isPresent() && renamed.size() == 1 && haveOneOwner(view, renamed.get(0))) {
-        names.get().add(renamed.get(0), named(itemsOf(renamed.get(0))).orElseThrow());
+        names.get().add(renamed.get(0), ReplayedItem.named(itemsOf(renamed.get(0))).orElseThrow());
         onlyRenamed.put(view, names.get());
       }
     }
   }
 
-  private static boolean isRenamed(Collection<Item> before, Collection<Item> after) {
-    boolean hasParents =
-        in("relations", after).anyMatch(relation -> !relation.get("parents").isEmpty());
-    return named(before)
-        .flatMap(then -> named(after).filter(now -> then.isRenamedIn(now, hasParents)))
-        .isPresent();
-  }
 
   /** The view's owner is the one who renames. */
   private boolean haveOneOwner(int view, int renamed) {
-    return Stream.concat(in("names", itemsOf(view)), in("names", itemsOf(renamed)))
+    return Stream.concat(ReplayedItem.in("names", itemsOf(view)), ReplayedItem.in("names", itemsOf(renamed)))
             .map(name -> name.get("role"))
             .distinct()
             .count()
@@ -320,7 +268,7 @@ public final class DefinitionReplay {
 
   /** Empty if a trigger, rule or default of the view may have names in it too. */
   private Optional<String> creationOfPlainView(int view) {
-    Set<Item> own = itemsOf(view);
+    Set<ReplayedItem> own = itemsOf(view);
     return own.stream().anyMatch(item -> WITH_OTHERS_NAMES.stream().anyMatch(item::isStatement))
         ? Optional.empty()
         : own.stream()
@@ -330,38 +278,8 @@ public final class DefinitionReplay {
             .findAny();
   }
 
-  /** Empty for a schema, and for a range type, which has two names. */
-  private static Optional<FormerNames.Named> named(Collection<Item> items) {
-    List<JsonNode> names = in("names", items).toList();
-    if (names.size() != 1) {
-      return Optional.empty();
-    }
-    JsonNode name = names.get(0);
-    List<String> parts = SqlText.parts(name.get("name").asText());
-    return Optional.ofNullable(RENAMED_BACK.get(name.get("kind").asText()))
-        .filter(kind -> parts.size() == 2)
-        .map(
-            kind ->
-                new FormerNames.Named(
-                    kind,
-                    parts.get(0),
-                    parts.get(1),
-                    name.path("arguments").asText(),
-                    columnsIn(items)));
-  }
 
-  private static Map<Integer, String> columnsIn(Collection<Item> items) {
-    return in("relations", items)
-        .map(relation -> Json.read(Json.write(relation.get("columns")), Definitions.Column[].class))
-        .flatMap(Stream::of)
-        .collect(
-            Collectors.toMap(
-                Definitions.Column::number, Definitions.Column::unquoted, (one, other) -> one));
-  }
 
-  private static Stream<JsonNode> in(String list, Collection<Item> items) {
-    return items.stream().filter(item -> item.list().equals(list)).map(Item::fields);
-  }
 
   /**
    * A reading that has passed over a view has its old text beside the new names. So this takes the
@@ -378,7 +296,7 @@ public final class DefinitionReplay {
     Map<Integer, String> scripts = new HashMap<>();
     if (!onlyRenamed.isEmpty()) {
       Map<Integer, FormerNames.Named> present = new HashMap<>();
-      byOwner.forEach((owner, own) -> named(own).ifPresent(named -> present.put(owner, named)));
+      byOwner.forEach((owner, own) -> ReplayedItem.named(own).ifPresent(named -> present.put(owner, named)));
       onlyRenamed.forEach(
           (view, names) -> names.script(present).ifPresent(script -> scripts.put(view, script)));
     }
@@ -387,7 +305,7 @@ public final class DefinitionReplay {
 
   /** A function or view that is listed as left out is better than one with a former meaning. */
   private void withdrawCode(int owner) {
-    for (Item item : List.copyOf(itemsOf(owner))) {
+    for (ReplayedItem item : List.copyOf(itemsOf(owner))) {
       if (item.isStatement("FUNCTION") || item.isStatement("CODE")) {
         if (item.fields().path("sql").asText().startsWith("CREATE VIEW ")) {
           withdrawnViews.add(owner);
@@ -399,14 +317,14 @@ public final class DefinitionReplay {
   }
 
   /** What the report's snapshot has missed is done again, such as a second new index. */
-  private Edit replace(int owner, Set<Item> after, List<Past> concurrent) {
+  private Edit replace(int owner, Set<ReplayedItem> after, List<Past> concurrent) {
     for (Past other : concurrent) {
       Edit edit = other.edits().getOrDefault(owner, new Edit(Set.of(), Set.of()));
       after.removeAll(edit.removed());
       after.addAll(edit.added());
     }
-    Set<Item> before = itemsOf(owner);
-    before.stream().filter(Item::makesRole).forEach(after::add);
+    Set<ReplayedItem> before = itemsOf(owner);
+    before.stream().filter(ReplayedItem::makesRole).forEach(after::add);
     Edit edit =
         new Edit(
             Sets.difference(before, after).immutableCopy(),
@@ -505,7 +423,7 @@ public final class DefinitionReplay {
   private Definitions parsed(
       int owner, Map<String, Class<? extends Definitions.Item>> lists, Set<String> wordsToQuote) {
     List<Definitions.Item> found = new ArrayList<>();
-    for (Item item : itemsOf(owner)) {
+    for (ReplayedItem item : itemsOf(owner)) {
       Class<? extends Definitions.Item> type = lists.get(item.list());
       if (type != null) {
         ArrayNode copy = body.arrayNode().add(item.fields().<JsonNode>deepCopy());
@@ -529,7 +447,7 @@ public final class DefinitionReplay {
     Set<Integer> gone =
         items.stream()
             .filter(this::isSequenceOfFormerIdentity)
-            .map(Item::owner)
+            .map(ReplayedItem::owner)
             .collect(Collectors.toSet());
     Map<Integer, String> scripts = scriptsOfRenamedViews();
     // Their owners and grants go by a name that another object may have by now.
@@ -557,7 +475,7 @@ public final class DefinitionReplay {
   }
 
   /** PostgreSQL drops it without an event. */
-  private boolean isSequenceOfFormerIdentity(Item item) {
+  private boolean isSequenceOfFormerIdentity(ReplayedItem item) {
     return item.list().equals("sequences")
         && item.fields().path("identity").asBoolean()
         && byOwner.getOrDefault(item.fields().get("owned_by").asInt(), Set.of()).stream()
@@ -566,7 +484,7 @@ public final class DefinitionReplay {
   }
 
   /** The statement is the table's, and no report names the table that a sequence leaves. */
-  private boolean tiesSequenceThatHasLeft(Item item) {
+  private boolean tiesSequenceThatHasLeft(ReplayedItem item) {
     return item.isStatement("OWNED_BY")
         && item.fields().has("rank")
         && byOwner.getOrDefault((int) item.fields().get("rank").asLong(), Set.of()).stream()
@@ -574,27 +492,17 @@ public final class DefinitionReplay {
             .noneMatch(it -> it.fields().path("owned_by").asInt(item.owner()) == item.owner());
   }
 
-  private Set<Item> itemsOf(int owner) {
+  private Set<ReplayedItem> itemsOf(int owner) {
     return byOwner.getOrDefault(owner, Set.of());
   }
 
-  private static List<Item> itemsOf(ObjectNode body) {
-    List<Item> found = new ArrayList<>();
-    for (String list : DefinitionReader.LISTS) {
-      if (body.get(list) instanceof ArrayNode array) {
-        DefinitionReader.removeDropped(array);
-        array.forEach(fields -> found.add(new Item(list, fields)));
-      }
-    }
-    return Collections.unmodifiableList(found);
-  }
 
-  private void add(Item item) {
+  private void add(ReplayedItem item) {
     items.add(item);
     byOwner.computeIfAbsent(item.owner(), unused -> new LinkedHashSet<>()).add(item);
   }
 
-  private void remove(Item item) {
+  private void remove(ReplayedItem item) {
     items.remove(item);
     byOwner.get(item.owner()).remove(item);
   }

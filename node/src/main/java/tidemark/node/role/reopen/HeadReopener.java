@@ -131,9 +131,9 @@ public final class HeadReopener {
             new HeadLayout(
                 site, setup.plan(), setup.id(), setup.queues(), config.apply().evictAfter()));
     watching.ping(); // The copies' answers hold only if the head has not restarted again since.
-    session.actFor(head.gateToken(), plan.get().epoch());
+    session.lease().actFor(head.gateToken(), plan.get().epoch());
     for (HeadReopening.Copy copy : plan.get().read()) {
-      session.readFrom(
+      session.lease().readFrom(
           config.copy(copy.spec().name()),
           Optional.of(new SchemaMarker(copy.views().marker(), copy.views().fingerprint())));
     }

@@ -35,7 +35,7 @@ public final class ConversionPlanner {
   private final TableSteps tables;
   private final NotNullSteps notNulls;
   private final IndexSteps indexes;
-  private final RowProofs proofs;
+  private final ConstraintSteps constraints;
   private final SharedSchemas sharedSchemas;
   private final OwnObjects ownObjects;
   private final GrantReach reach;
@@ -70,7 +70,6 @@ public final class ConversionPlanner {
             each -> !inPlace.has(each) && inPlace.beforeReplacing(each).isEmpty());
     standIns = new StandIns(session, promotedTables, steps);
     definers = new DefinerRoutines(promotedTables, queries, proofs.mayMark(), steps);
-    this.proofs = proofs;
     text = new SourceText(promotedTables, true);
     home.ordered().addSteps(steps);
     privileges = new PrivilegeText(session, promotedTables);
@@ -95,6 +94,7 @@ public final class ConversionPlanner {
             portability ->
                 proofs.mayMark() && steps.keysAreProven() && proofs.carryOver(portability),
             steps);
+    constraints = new ConstraintSteps(promotedTables, steps, rights, queries, proofs, text, inPlace, indexes, standIns);
   }
 
   public static boolean hasVirtualColumns(Session session) throws SQLException {
@@ -174,7 +174,7 @@ public final class ConversionPlanner {
     List<List<Relation>> openLast = addIndexes(families);
     List.of(Stage.CODE, Stage.DEFAULT, Stage.OWNED_BY, Stage.IDENTITY).forEach(this::add);
     indexes.addForMaterializedViews();
-    addConstraints();
+    constraints.addAll();
     List.of(Stage.PROTECTION, Stage.POLICY, Stage.RULE, Stage.TUNING, Stage.COMMENT)
         .forEach(this::add);
     // Privileges come last: a step that runs as an owner may need one that the source has revoked.
@@ -425,146 +425,12 @@ public final class ConversionPlanner {
     };
   }
 
-  /** A domain's check locks the tables that use it. */
-  private void addConstraints() {
-    List<Constraint> doubted =
-        promotedTables.all(Constraint.class).stream().filter(this::isPresentButUnproven).toList();
-    inPlace.markNotValid(doubted);
-    Set<Constraint> toValidate = Set.copyOf(doubted);
-    for (Constraint.Kind kind : Constraint.Kind.values()) {
-      steps.nextStage();
-      promotedTables.all(Constraint.class).stream()
-          .filter(each -> each.kind() == kind && (!inPlace.has(each) || toValidate.contains(each)))
-          .forEach(kind == Constraint.Kind.FOREIGN_KEY ? this::addForeignKey : this::addCheck);
-    }
-  }
 
-  /**
-   * The replica has marked it as valid on the source's word. A parent's foreign key is checked on
-   * its partitions.
-   */
-  private boolean isPresentButUnproven(Constraint constraint) {
-    if (!inPlace.has(constraint) || !constraint.valid()) {
-      return false;
-    }
-    return constraint.kind() == Constraint.Kind.FOREIGN_KEY
-        ? !steps.constraintsAreProven() && !isOfPartitionedTable(constraint)
-        : !isProven(constraint);
-  }
 
-  private boolean isProven(Constraint check) {
-    return steps.constraintsAreProven() && proofs.carryOver(check.portability());
-  }
 
-  private boolean isOfPartitionedTable(Constraint constraint) {
-    return promotedTables.relation(constraint.owner()).filter(Relation::isPartitioned).isPresent();
-  }
 
-  private void addCheck(Constraint check) {
-    UnaryOperator<String> asOwner =
-        sql ->
-            check.callsVolatile()
-                ? rights.define(check.owner(), sql)
-                : rights.alter(check.owner(), sql);
-    String add = asOwner.apply(text.run(check.owner(), check.addUnchecked()));
-    String validate = asOwner.apply(text.run(check.owner(), check.validate(), check.definition()));
-    String markValid =
-        TableSteps.call("mark_check_valid", check.targetKind(), check.target(), check.name());
-    String finish =
-        check.standsForNotNull()
-            ? "; " + TableSteps.call("forbid_nulls", check.target(), check.name())
-            : "";
-    boolean isProven = isProven(check);
-    if (check.valid()
-        && rights.outranksOthers(check.owner())
-        && queries.isOpenEnded(check.definition())) {
-      if (isProven && proofs.mayMark()) {
-        add += "; " + markValid;
-      } else {
-        String subject = "validating " + check.subject();
-        steps.leaveOut(subject, steps.leaveToOperator(subject));
-      }
-    } else if (check.valid() && isProven) {
-      if (!proofs.mayMark()) {
-        steps.scans(check.owner());
-      }
-      add +=
-          "; SELECT tidemark.run(%s) WHERE NOT (%s)".formatted(Sql.literal(validate), markValid)
-              + finish;
-    } else if (check.valid()) {
-      steps
-          .add(ConversionPhase.VALIDATION, "validating " + check.subject(), validate + finish)
-          .of(check.owner());
-    }
-    if (inPlace.has(check)) {
-      return;
-    }
-    ConversionStep step = addConstraint(ConversionPhase.CONVERT, check, add);
-    promotedTables.withDescendants(check.owner()).stream()
-        .filter(table -> table.owner() == check.owner() || check.isInheritedCheck())
-        .forEach(table -> step.provides(Fact.CONSTRAINED, table.owner()));
-    if (check.callsVolatile() && rights.hasOtherOwner(check.owner())) {
-      standIns.followCode(step);
-    }
-  }
 
-  /** A partition may have the constraint already, from its parent. */
-  private ConversionStep addConstraint(ConversionPhase phase, Constraint constraint, String sql) {
-    return steps
-        .add(phase, constraint.subject(), sql)
-        .of(constraint.owner())
-        .writes(
-            constraint.kind() == Constraint.Kind.CHECK
-                ? constraint.owner()
-                : constraint.referenced())
-        .uses(constraint.definition())
-        .onFailure(OnFailure.ACCEPT_DUPLICATE);
-  }
 
-  /** Validating a key plans a query of the table that it refers to, and so runs that one's code. */
-  private void addForeignKey(Constraint key) {
-    boolean unsafe =
-        rights.usesOthersCode(key.referenced())
-            || rights.plansOthersCode(
-                key.referenced(), promotedTables.withPartitions(key.referenced()).stream())
-            || (!rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced()));
-    boolean partitioned = isOfPartitionedTable(key);
-    String why =
-        "validating it would run another role's code in the referenced table with Tidemark's rights";
-    if (unsafe
-        && (partitioned
-            || promotedTables.withDescendants(key.referenced()).stream()
-                .anyMatch(Relation::isPartitionedByExpression))) {
-      steps.leaveOut(key.subject(), why);
-    } else if (partitioned) {
-      // A partitioned table's foreign key adopts those of its partitions, once they are valid.
-      addConstraint(
-          ConversionPhase.REFRESH, key, rights.refer(key.owner(), key.referenced(), key.add()));
-    } else {
-      if (!inPlace.has(key)) {
-        ConversionStep step =
-            addConstraint(
-                indexes.isLate(key.index())
-                    ? ConversionPhase.UNIQUE_INDEXES
-                    : ConversionPhase.CONVERT,
-                key,
-                rights.refer(key.owner(), key.referenced(), key.addUnchecked()));
-        if (promotedTables.relation(key.referenced()).isPresent()) {
-          step.provides(Fact.CONSTRAINED, key.owner());
-        }
-      }
-      if (key.valid() && unsafe) {
-        steps.leaveOut("validating " + key.subject(), why);
-      } else if (key.valid()) {
-        steps
-            .add(
-                ConversionPhase.FOREIGN_KEYS,
-                "validating " + key.subject(),
-                rights.refer(key.owner(), key.referenced(), key.validate()))
-            .of(key.owner());
-      }
-    }
-  }
 
   private void reportWhatCannotBe() {
     promotedTables.omissions().forEach(steps::leaveOut);

@@ -155,7 +155,7 @@ public final class HeadConnection {
         controller.post(
             new HeadEvent.Activated(
                 name,
-                session.activate(activate.epoch()),
+                session.lease().activate(activate.epoch()),
                 former,
                 !isFirst && former.isEmpty() && !lease.isHeldBy(head, server)));
         if (former.isPresent()) {
@@ -200,7 +200,7 @@ public final class HeadConnection {
   private void checkSiteNotPromoted(HeadSession session) throws SQLException, IOException {
     Set<String> locations = promoted.locations();
     if (!locations.isEmpty()) {
-      session.retire(locations);
+      session.lease().retire(locations);
       throw new IOException(
           "the head stays closed, since its site has been promoted on "
               + new TreeSet<>(locations)
@@ -281,9 +281,9 @@ public final class HeadConnection {
           session.followAndPublish(ClusterSpecs.entry(finish.target()), finish.next());
       return new HeadEvent.Migrated(name, finished, session.quarantined());
     } else if (action instanceof HeadAction.Refuse) {
-      session.refuseReaders();
+      session.lease().refuseReaders();
     } else if (action instanceof HeadAction.ReadFrom read) {
-      session.readFrom(
+      session.lease().readFrom(
           term.config().copy(read.copy()),
           read.views().map(views -> new SchemaMarker(views.marker(), views.fingerprint())));
     } else if (action instanceof HeadAction.EndHungReaders hung) {

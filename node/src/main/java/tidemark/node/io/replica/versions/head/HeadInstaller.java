@@ -1,5 +1,10 @@
 package tidemark.node.io.replica.versions.head;
 
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.base.postgres.Database;
+import tidemark.core.ProblemException;
+import java.time.Duration;
 import java.sql.SQLException;
 import java.util.List;
 import tidemark.core.schema.Catalog;
@@ -58,4 +63,43 @@ public final class HeadInstaller {
     }
     session.execute("COMMIT");
   }
+
+  /** Refuses a database that is not this replicator's head, and adds what a restored one lacks. */
+  static void admit(Session session, DatabaseUri uri, HeadLayout layout, Duration networkTimeout) throws SQLException {
+    PromotedCheck.refuse(session, uri, false);
+    Installation.requireRestored(session);
+    // A gate that is lost in the middle of a transaction must not keep its successor waiting.
+    session.execute("SET idle_in_transaction_session_timeout = " + networkTimeout.toMillis());
+    if (!session.hasRelation("tidemark_data.head")
+        || !session.queryBoolean(
+            "SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
+      throw new ProblemException(
+          "the head at " + uri + " is not empty",
+          "The database is not a head of this replicator.",
+          "Give it a new database.");
+    }
+    Installation.requireReadable(session, "head");
+    RestoredHead.refuse(session, uri);
+    new HeadPlan(session, uri, layout.site().shards()).adopt(layout.plan());
+    // At each connection, since a dump has none of these.
+    ensure(session, "SELECT tidemark_data.set_isolation_level()");
+    ensure(session, HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
+    ensure(session, "SELECT tidemark.copy_coercions(), tidemark_data.arm_dump_guard()");
+  }
+
+  /**
+   * Runs a statement that changes only what is still missing. A gate has two sessions with a head
+   * that may be a spare. If both make the same change, one fails once the other has committed.
+   */
+  private static void ensure(Session session, String statement) throws SQLException {
+    try {
+      session.execute(statement);
+    } catch (SQLException e) {
+      if (Database.isUnavailable(e)) {
+        throw e;
+      }
+      session.execute(statement);
+    }
+  }
+
 }

@@ -68,6 +68,7 @@ public final class HeadSession {
   private final ReaderEviction eviction;
   private final HeadReaders readers;
   private final HeadCatalog stored;
+  private final HeadLease lease;
 
   /** For each extent, the catalog that the head was last asked for and got that far with. */
   private final Map<Progress, Lsn> reached = new EnumMap<>(Progress.class);
@@ -100,8 +101,6 @@ public final class HeadSession {
   /** A spare's own LSN does not advance, so its names go by {@link #published}. */
   private boolean isSpare;
 
-  /** The fencing token by which the head knows this gate, once it has begun or resumed a lease. */
-  private volatile long gateToken;
 
   private final DefinitionFollower definitions;
   private final RoleDelivery roles;
@@ -130,6 +129,7 @@ public final class HeadSession {
             "loginTimeout", Double.toString(networkTimeout.toMillis() / 1e3));
     session =
         new Database("head", uri).open(scope, "head", timeouts).withNetworkTimeout(Duration.ZERO);
+    lease = new HeadLease(session, layout);
     stored = new HeadCatalog(session);
     readers = new HeadReaders(session, layout.site());
     if (layout.site().heads().size() > 1) {
@@ -139,119 +139,31 @@ public final class HeadSession {
     HeadInstaller.beginByInstalling(session, uri, layout);
     session.withNetworkTimeout(networkTimeout).execute("COMMIT");
     InjectionPoints.reach("head-installed");
-    PromotedCheck.refuse(session, uri, false);
-    Installation.requireRestored(session);
-    // A gate that is lost in the middle of a transaction must not keep its successor waiting.
-    session.execute("SET idle_in_transaction_session_timeout = " + networkTimeout.toMillis());
-    if (!session.hasRelation("tidemark_data.head")
-        || !session.queryBoolean(
-            "SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
-      throw new ProblemException(
-          "the head at " + uri + " is not empty",
-          "The database is not a head of this replicator.",
-          "Give it a new database.");
-    }
-    Installation.requireReadable(session, "head");
-    RestoredHead.refuse(session, uri);
-    new HeadPlan(session, uri, layout.site().shards()).adopt(layout.plan());
-    // At each connection, since a dump has none of these.
-    ensure(session, "SELECT tidemark_data.set_isolation_level()");
-    ensure(session, HeadLayout.labelFunctionsThatFollowSettings("STABLE"));
-    ensure(session, "SELECT tidemark.copy_coercions(), tidemark_data.arm_dump_guard()");
+    HeadInstaller.admit(session, uri, layout, networkTimeout);
     definitions =
         new DefinitionFollower(
-            new FollowingHead(scope, layout.site(), layout.queues(), () -> gateToken),
+            new FollowingHead(scope, layout.site(), layout.queues(), lease::gateToken),
             new ReaderEviction(new Database("head", uri), layout.evictAfter()));
     roles = new RoleDelivery(session, "tidemark_data.head");
     followed = DefinitionFollower.markOf(session);
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
-    // Rebuilt queues restart the fencing tokens of leases, as on the shards. A lease must end
-    // with that, since its epoch would equal their fence again. A replan keeps both.
-    session.call(
-        "WITH changed AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1),"
-            + " rebuilt AS (SELECT FROM changed, tidemark_data.head earlier WHERE earlier.queues & ? <> ?),"
-            + " ended AS (DELETE FROM tidemark.serving USING rebuilt)"
-            + " UPDATE tidemark.consistent SET epoch = 0, gate_token = 0 FROM rebuilt",
-        layout.queues(),
-        layout.queues(),
-        QueuesId.LINEAGE_BITS,
-        QueuesId.lineage(layout.queues()));
+    lease.adoptQueues();
   }
 
-  /**
-   * Runs a statement that changes only what is still missing. A gate has two sessions with a head
-   * that may be a spare. If both make the same change, one fails once the other has committed.
-   */
-  private static void ensure(Session session, String statement) throws SQLException {
-    try {
-      session.execute(statement);
-    } catch (SQLException e) {
-      if (Database.isUnavailable(e)) {
-        throw e;
-      }
-      session.execute(statement);
-    }
+
+
+
+
+
+  public HeadLease lease() {
+    return lease;
   }
 
-  /**
-   * Begins a lease as the active head, not yet serving readers. This fences the gates of earlier
-   * leases.
-   */
-  public TimedLsn activate(long epoch) throws SQLException {
-    gateToken = epoch;
-    beginForOwnQueues();
-    TimedLsn consistent =
-        update(
-            "UPDATE tidemark.consistent SET epoch = ?, gate_token = ? WHERE gate_token < ?",
-            epoch,
-            epoch,
-            epoch);
-    session.execute(
-        "DELETE FROM tidemark.serving; UPDATE tidemark_data.head SET shut_down = NULL WHERE shut_down IS NOT NULL");
-    commitAsActive();
-    return consistent;
-  }
-
-  /** Among several heads, clients find the active one as the one that is writable. */
-  private void commitAsActive() throws SQLException {
-    session.execute((layout.site().heads().size() > 1 ? ReadOnlyDefault.RESET : "") + "; COMMIT");
-  }
-
-  /**
-   * Takes over a lease from earlier gates without interrupting readers. That is possible if the
-   * head has served under that lease, and has not been restarted since. Either way their sessions
-   * are ended: a gate that froze in a schema change would keep its locks.
-   */
+  /** See {@link HeadLease#resume}. */
   public Optional<TimedLsn> resume(long turn, long epoch) throws SQLException {
-    gateToken = epoch;
-    session.call(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
-            + " AND application_name = 'tidemark head' AND usename = current_user AND pid <>"
-            + " pg_backend_pid() AND (SELECT gate_token FROM tidemark.consistent) < ?",
-        epoch);
-    session.execute("BEGIN");
-    Optional<TimedLsn> resumed =
-        session.first(
-            "UPDATE tidemark.consistent SET gate_token = ? WHERE gate_token < ? AND epoch = ? AND"
-                + " epoch > 0 AND EXISTS (SELECT FROM tidemark.serving WHERE"
-                + " tidemark.holds_here(since, made_in)) RETURNING lsn, micros",
-            Session::timedLsn,
-            epoch,
-            epoch,
-            turn);
-    if (resumed.isPresent()) {
-      hasFollowedAll = session.queryBoolean("SELECT until > '-Infinity' FROM tidemark.serving");
-      commitAsActive();
-    } else {
-      session.execute("ROLLBACK");
-    }
-    return resumed;
-  }
-
-  /** Continues the work of the gate that has this token, until another gate takes the head over. */
-  public void actFor(long token, long epoch) throws SQLException {
-    gateToken = token;
-    update("UPDATE tidemark.consistent SET epoch = ? WHERE gate_token = ?", epoch, token);
+    Optional<HeadLease.Resumed> resumed = lease.resume(turn, epoch);
+    resumed.ifPresent(it -> hasFollowedAll = it.serves());
+    return resumed.map(HeadLease.Resumed::consistent);
   }
 
   /** Readers get no new time here for a schema change that has already waited on a copy. */
@@ -521,42 +433,15 @@ public final class HeadSession {
 
   public void standBy(long activeEpoch) throws SQLException {
     isSpare = true;
-    beginForOwnQueues();
-    session.call("SELECT tidemark_data.stand_by(?); COMMIT", activeEpoch);
+    lease.standBy(activeEpoch);
   }
 
-  /**
-   * Ends any lease, and makes the head read-only. One that a promotion has fenced meanwhile belongs
-   * to no queues, and is left alone.
-   */
-  public void retire(Collection<String> promoted) throws SQLException {
-    beginForOwnQueues();
-    PromotedPeers.close(session, promoted);
-    if (!session.queryBoolean(
-        "SELECT true FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE"
-            + " datname = current_database() AND setrole = 0 AND 'default_transaction_read_only=on'"
-            + " = ANY (setconfig)")) {
-      session.execute(
-          "ALTER DATABASE %s SET default_transaction_read_only = on"
-              .formatted(Sql.name(session.text("SELECT current_database()"))));
-    }
-    session.execute("COMMIT");
-  }
 
   /** The servers of its site that are promoted by this head's own record, and may still be. */
   public List<String> promotedPeers() throws SQLException {
     return PromotedPeers.remaining(session, layout.site());
   }
 
-  /** The epochs of other queues cannot be compared with ours. */
-  private void beginForOwnQueues() throws SQLException {
-    session.execute("BEGIN");
-    if (!session.queryBoolean(
-        "SELECT queues = ? FROM tidemark_data.head FOR SHARE", layout.queues())) {
-      session.execute("ROLLBACK");
-      throw new SQLException("the head now belongs to other queues", "40001");
-    }
-  }
 
   /**
    * The head has no table of a later schema change. One that lags may have published some steps of
@@ -566,21 +451,6 @@ public final class HeadSession {
     return lags ? Lsn.MAX : new Lsn(session.number("SELECT since FROM tidemark_data.head"));
   }
 
-  /**
-   * Sends new reads of the copy's shard to it. Any copy is safe: one that is behind refuses.
-   *
-   * @param marker what the copy must have from now on; if empty, the same as before
-   */
-  public void readFrom(Copy copy, Optional<SchemaMarker> marker) throws SQLException {
-    session.execute("BEGIN");
-    update(
-        "UPDATE tidemark.consistent SET gate_token = gate_token WHERE gate_token = ?", gateToken);
-    server(copy).pointAt(copy);
-    if (marker.isPresent()) {
-      server(copy).require(marker.get().name());
-    }
-    session.execute("COMMIT");
-  }
 
   /** The catalog in force at {@code next} must be the one that was last followed in full. */
   public TimedLsn publish(TimedLsn next) throws SQLException {
@@ -595,7 +465,7 @@ public final class HeadSession {
                 session.withNetworkTimeout(NETWORK_TIMEOUT),
                 next.lsn(),
                 () -> Optional.of(setLsn(next)))
-            .orElseThrow(HeadSession::takenOver);
+            .orElseThrow(HeadLease::takenOver);
     DefinitionFollower.mark(session.withNetworkTimeout(networkTimeout), mark);
     followed = mark;
     return consistent;
@@ -653,9 +523,6 @@ public final class HeadSession {
     return definitions;
   }
 
-  private static SQLException takenOver() {
-    return new SQLException("another gate has taken this head over", "40001");
-  }
 
   private TimedLsn publishRows(TimedLsn next) throws SQLException {
     if (!mayHoldNames) {
@@ -671,26 +538,22 @@ public final class HeadSession {
   }
 
   private TimedLsn setLsn(TimedLsn next) throws SQLException {
-    return update(
+    return lease.update(
         "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?),"
             + " mismatched = CASE WHEN lsn <= ? THEN ?::int4[] ELSE mismatched END WHERE gate_token = ?",
         next.lsn().bits(),
         next.micros(),
         next.lsn().bits(),
         mismatched.stream().mapToInt(Integer::intValue).toArray(),
-        gateToken);
+        lease.gateToken());
   }
 
   /** Lets readers in, until the server next starts. */
   public void serve() throws SQLException {
     followAll();
-    session.call("SELECT tidemark_data.serve(?, 'Infinity')", gateToken);
+    session.call("SELECT tidemark_data.serve(?, 'Infinity')", lease.gateToken());
   }
 
-  /** Refuses new snapshots until told to serve again. This head remains the active one. */
-  public void refuseReaders() throws SQLException {
-    session.call("SELECT tidemark_data.serve(?, '-Infinity')", gateToken);
-  }
 
   /**
    * Lets readers in until this time on our clock. It is counted from a time that the head has
@@ -700,16 +563,8 @@ public final class HeadSession {
     followAll();
     double then = session.first("SELECT tidemark.uptime()", row -> row.getDouble(1)).orElseThrow();
     double until = then + (double) (nanos - System.nanoTime()) / 1e9;
-    session.call("SELECT tidemark_data.serve(?, ?)", gateToken, until);
+    session.call("SELECT tidemark_data.serve(?, ?)", lease.gateToken(), until);
   }
 
-  private ForeignServer server(Copy copy) {
-    return new ForeignServer(session, ForeignServer.nameOf(copy.shard().number()));
-  }
 
-  private TimedLsn update(String statement, Object... parameters) throws SQLException {
-    return session
-        .first(statement + " RETURNING lsn, micros", Session::timedLsn, parameters)
-        .orElseThrow(HeadSession::takenOver);
-  }
 }

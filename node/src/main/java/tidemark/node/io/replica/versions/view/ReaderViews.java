@@ -1,5 +1,6 @@
 package tidemark.node.io.replica.versions.view;
 
+import tidemark.node.io.replica.versions.view.ViewShape.Shown;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,23 +55,11 @@ public final class ReaderViews {
       boolean returns,
       boolean used) {}
 
-  /** A column. Its number stays the same when it is renamed or retyped. */
-  private record Shown(int number, String type, int typeOid, String name) {
-    boolean isSameAs(Shown other) {
-      return number == other.number && type.equals(other.type);
-    }
-  }
 
-  private record View(
-      String schema, String name, List<Shown> columns, Function<ViewConditions, String> create) {
-    String qualified() {
-      return Sql.name(schema) + "." + Sql.name(name);
-    }
-  }
 
   /** Views are changed between its two statements, in one transaction; see {@code names.sql}. */
   private record Schemas(String argument) {
-    static Schemas of(Stream<View> views) {
+    static Schemas of(Stream<ViewShape> views) {
       return new Schemas(
           views
               .map(view -> Sql.literal(view.schema()))
@@ -91,8 +80,8 @@ public final class ReaderViews {
   private final NestedTypes nestedTypes;
   private final NameClaims claims;
   private final Set<Integer> changed;
-  private final Map<Integer, View> before;
-  private final Map<Integer, View> after;
+  private final Map<Integer, ViewShape> before;
+  private final Map<Integer, ViewShape> after;
   private final Map<Integer, Lsn> floors = new HashMap<>();
   private final Map<Integer, AddedColumns> added = new HashMap<>();
   private final List<String> grants = new ArrayList<>();
@@ -105,8 +94,8 @@ public final class ReaderViews {
     nestedTypes = new NestedTypes(diff.after().types());
     claims = new NameClaims(diff.after());
     changed = diff.views();
-    before = viewsOf(diff.before(), changed);
-    after = viewsOf(diff.after(), changed);
+    before = ViewShape.viewsOf(diff.before(), changed);
+    after = ViewShape.viewsOf(diff.after(), changed);
   }
 
   /**
@@ -137,9 +126,9 @@ public final class ReaderViews {
    */
   public static void suspend(Session session, Catalog shown, Catalog next, Set<Integer> relations)
       throws SQLException {
-    Map<Integer, View> views = viewsOf(shown, relations);
+    Map<Integer, ViewShape> views = ViewShape.viewsOf(shown, relations);
     leaveParentsToTheirReaders(session, shown, next, relations, views);
-    List<String> names = views.values().stream().map(View::qualified).toList();
+    List<String> names = views.values().stream().map(ViewShape::qualified).toList();
     if (names.size() > 1) {
       lock(session, names);
     }
@@ -158,7 +147,7 @@ public final class ReaderViews {
       Catalog shown,
       Catalog next,
       Set<Integer> relations,
-      Map<Integer, View> views)
+      Map<Integer, ViewShape> views)
       throws SQLException {
     for (ParentTable parent : shown.parents()) {
       if (relations.contains(parent.id())
@@ -170,12 +159,12 @@ public final class ReaderViews {
   }
 
   /** No storage is altered under this view, so its readers need not be waited for. */
-  private static void leaveToItsReaders(Session session, View view) throws SQLException {
+  private static void leaveToItsReaders(Session session, ViewShape view) throws SQLException {
     if (session.queryBoolean("SELECT tidemark_data.may_step_aside(?)", view.qualified())) {
       Schemas schemas = Schemas.of(Stream.of(view));
       List<String> script = new ArrayList<>(List.of(schemas.hold()));
       script.add("SELECT tidemark_data.step_aside(%s)".formatted(Sql.literal(view.qualified())));
-      script.addAll(privileges(session, view.qualified(), view.columns(), view));
+      script.addAll(ViewShape.privileges(session, view.qualified(), view.columns(), view));
       script.add(schemas.requireSame());
       session.execute(String.join(";\n", script));
     }
@@ -198,7 +187,7 @@ public final class ReaderViews {
         Attachments.of(session, id, since.apply(id))
             .ifPresent(
                 found -> {
-                  after.put(id, viewOf(parent, diff.after(), found));
+                  after.put(id, ViewShape.viewOf(parent, diff.after(), found));
                   floors.put(id, found.floor());
                 });
       }
@@ -235,8 +224,8 @@ public final class ReaderViews {
     Map<String, Integer> heirs = new HashMap<>();
     after.forEach((id, view) -> heirs.put(view.qualified(), id));
     List<String> script = new ArrayList<>();
-    for (Map.Entry<Integer, View> old :
-        viewsOf(shown, Set.copyOf(ReducedCatalog.relations(shown))).entrySet()) {
+    for (Map.Entry<Integer, ViewShape> old :
+        ViewShape.viewsOf(shown, Set.copyOf(ReducedCatalog.relations(shown))).entrySet()) {
       Integer heir = heirs.get(old.getValue().qualified());
       if (heir == null) {
         continue;
@@ -270,8 +259,8 @@ public final class ReaderViews {
     Map<List<String>, Existing> existing = new HashMap<>();
     existing(session).forEach(old -> existing.put(List.of(old.schema(), old.name()), old));
     Map<Integer, String> scripts = new LinkedHashMap<>();
-    for (Map.Entry<Integer, View> each : after.entrySet()) {
-      View view = each.getValue();
+    for (Map.Entry<Integer, ViewShape> each : after.entrySet()) {
+      ViewShape view = each.getValue();
       Existing old = existing.get(List.of(view.schema(), view.name()));
       String create = create(each.getKey(), since.apply(each.getKey()), "");
       if (old != null) {
@@ -284,7 +273,7 @@ public final class ReaderViews {
                 List.of(
                     FormerViews.setAside(each.getKey(), old.schema(), old.name(), columns),
                     create));
-        anew.addAll(privileges(session, old.view(), view.columns(), view));
+        anew.addAll(ViewShape.privileges(session, old.view(), view.columns(), view));
         anew.add(
             "SELECT tidemark_data.grant_view_early(%d, %s)"
                 .formatted(each.getKey(), Sql.literal(view.qualified())));
@@ -323,31 +312,9 @@ public final class ReaderViews {
                 List.of((String[]) row.getArray(4).getArray()),
                 row.getBoolean(5),
                 row.getBoolean(6)),
-        (Object) after.values().stream().map(View::qualified).toArray(String[]::new));
+        (Object) after.values().stream().map(ViewShape::qualified).toArray(String[]::new));
   }
 
-  /**
-   * Statements that give the next view the privileges that the old one has now, and no others:
-   * default privileges would undo a {@code REVOKE}.
-   *
-   * @param columns those of the old view. A column's privileges follow its number, not its name.
-   */
-  private static List<String> privileges(
-      Session session, String old, List<Shown> columns, View next) throws SQLException {
-    Map<Integer, String> names =
-        next.columns().stream().collect(Collectors.toMap(Shown::number, Shown::name));
-    List<Shown> kept =
-        columns.stream().filter(column -> names.containsKey(column.number())).toList();
-    List<String> script = new ArrayList<>(List.of(PrivateObjects.relation(next.qualified())));
-    script.addAll(
-        session.texts(
-            Sql.load(ReaderViews.class, "privileges.sql"),
-            next.qualified(),
-            kept.stream().map(Shown::name).toArray(String[]::new),
-            kept.stream().map(column -> names.get(column.number())).toArray(String[]::new),
-            old));
-    return script;
-  }
 
   private static List<String> suspensions(Session session, List<String> views) throws SQLException {
     return session.texts(
@@ -357,7 +324,7 @@ public final class ReaderViews {
   /** Locks the views that are about to change, and nothing under them. */
   public void lock(Session session) throws SQLException {
     if (!before.isEmpty()) {
-      lock(session, before.values().stream().map(View::qualified).toList());
+      lock(session, before.values().stream().map(ViewShape::qualified).toList());
     }
   }
 
@@ -374,8 +341,8 @@ public final class ReaderViews {
         new FreedColumns(session)
             .uncover(
                 Stream.concat(before.values().stream(), after.values().stream())
-                    .map(View::qualified));
-    new FreedNames(session).release(after.values().stream().map(View::qualified));
+                    .map(ViewShape::qualified));
+    new FreedNames(session).release(after.values().stream().map(ViewShape::qualified));
     return earlier;
   }
 
@@ -396,17 +363,17 @@ public final class ReaderViews {
     Set<Integer> broken = diff.brokenTypes();
     List<String> aside = new ArrayList<>();
     List<String> inPlace = new ArrayList<>();
-    for (Map.Entry<Integer, View> each : before.entrySet()) {
-      View old = each.getValue();
-      Optional<View> next = Optional.ofNullable(after.get(each.getKey()));
+    for (Map.Entry<Integer, ViewShape> each : before.entrySet()) {
+      ViewShape old = each.getValue();
+      Optional<ViewShape> next = Optional.ofNullable(after.get(each.getKey()));
       if (next.isPresent()
-          && isExtendedBy(old, next.get(), broken)
-          && !hasRetiredType(session, old)) {
-        rename(old, next.get(), aside, inPlace);
+          && old.isExtendedBy(next.get(), broken)
+          && !old.hasRetiredType(session)) {
+        old.renameTo(next.get(), aside, inPlace);
         continue;
       }
       if (next.isPresent()) {
-        grants.addAll(privileges(session, old.qualified(), old.columns(), next.get()));
+        grants.addAll(ViewShape.privileges(session, old.qualified(), old.columns(), next.get()));
       }
       List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
       boolean absent = next.isEmpty() && isAbsent(each.getKey());
@@ -499,7 +466,7 @@ public final class ReaderViews {
   }
 
   private String create(int id, Lsn since, String shardGuard) {
-    View view = after.get(id);
+    ViewShape view = after.get(id);
     Lsn floor = diff.after().isClosed(id) ? Lsn.MAX : floors.getOrDefault(id, since);
     ViewConditions conditions =
         shardGuard.isEmpty()
@@ -518,7 +485,7 @@ public final class ReaderViews {
   }
 
   /** Has the view get the source's grants and policies; see {@code row-filter.sql}. */
-  private String note(int id, View view, Lsn since) {
+  private String note(int id, ViewShape view, Lsn since) {
     record Limits(String table, List<ReadLimit> limits, boolean ownRowSecurity) {}
     ReadLimits all = diff.after().limits();
     Limits limits =
@@ -533,7 +500,7 @@ public final class ReaderViews {
 
   /** A head's further condition for its shards, if the table has money at any depth. */
   public String moneyGuard(Table table) {
-    return moneyGuard(shown(table.allColumns()));
+    return moneyGuard(ViewShape.shown(table.allColumns()));
   }
 
   private String moneyGuard(List<Shown> columns) {
@@ -550,7 +517,7 @@ public final class ReaderViews {
     diff.after().parents().stream()
         .filter(parent -> parent.id() == id)
         .forEach(parent -> relations.addAll(parent.members()));
-    View view = after.get(id);
+    ViewShape view = after.get(id);
     return ViewConditions.onServer(
         view.schema() + "." + view.name(),
         relations,
@@ -566,7 +533,7 @@ public final class ReaderViews {
 
   /** The conditions by which a head's view refuses a snapshot from before its table's change. */
   private String readableOnHead(int id, Lsn floor) {
-    View view = after.get(id);
+    ViewShape view = after.get(id);
     String readable =
         "AND (SELECT tidemark.readable(%1$s, %2$d))\nAND tidemark.readable_planning(%1$s, %2$d)\n"
             .formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
@@ -576,7 +543,7 @@ public final class ReaderViews {
   /**
    * The conditions that the source would show the reader all of the relation's rows and columns.
    */
-  private String exempt(int id, View view) {
+  private String exempt(int id, ViewShape view) {
     StringBuilder conditions = new StringBuilder();
     for (ReadLimit limit : diff.after().limits().on(id)) {
       String arguments = exemptArguments(limit, view.schema() + "." + view.name());
@@ -595,94 +562,14 @@ public final class ReaderViews {
             Sql.literal(table));
   }
 
-  private static String matchesLsn(int id, View view) {
+  private static String matchesLsn(int id, ViewShape view) {
     return "AND (SELECT tidemark.matches_lsn(%1$s, '%2$d')) AND tidemark.matches_lsn_planning(%1$s, '%2$d')\n"
         .formatted(Sql.literal(view.schema() + "." + view.name()), id);
   }
 
-  /** A type that has left the catalog and come back since the view was made looks unchanged. */
-  private static boolean hasRetiredType(Session session, View view) throws SQLException {
-    return view.columns().stream().anyMatch(column -> !TypeOid.isBuiltIn(column.typeOid()))
-        && session.queryBoolean(
-            "SELECT true FROM pg_attribute JOIN pg_type y ON y.oid = atttypid"
-                + " WHERE attrelid = to_regclass(?) AND typnamespace::regnamespace::text ^@ 'tidemark_retired_'",
-            view.qualified());
-  }
 
-  private static boolean isExtendedBy(View old, View next, Set<Integer> brokenTypes) {
-    return old.columns().size() <= next.columns().size()
-        && IntStream.range(0, old.columns().size())
-            .allMatch(
-                i ->
-                    old.columns().get(i).isSameAs(next.columns().get(i))
-                        && !brokenTypes.contains(old.columns().get(i).typeOid()));
-  }
 
-  /**
-   * In two steps, since a head may skip schema changes, and so see two names swapped. No one can
-   * foresee the name in between, and take it first.
-   */
-  private static void rename(View old, View next, List<String> aside, List<String> inPlace) {
-    String moving = "_tm_moving_" + UUID.randomUUID().toString().replace("-", "");
-    if (!old.qualified().equals(next.qualified())) {
-      aside.add("ALTER VIEW %s RENAME TO %s".formatted(old.qualified(), moving));
-      inPlace.add(
-          "CREATE SCHEMA IF NOT EXISTS %2$s; ALTER VIEW %1$s.%3$s SET SCHEMA %2$s; ALTER VIEW %2$s.%3$s RENAME TO %4$s"
-              .formatted(
-                  Sql.name(old.schema()), Sql.name(next.schema()), moving, Sql.name(next.name())));
-    }
-    String rename = "ALTER VIEW " + next.qualified() + " RENAME ";
-    List<String> second = new ArrayList<>();
-    for (int i = 0; i < old.columns().size(); i++) {
-      String from = Sql.name(old.columns().get(i).name());
-      String to = Sql.name(next.columns().get(i).name());
-      if (!from.equals(to)) {
-        inPlace.add(rename + from + " TO " + moving + i);
-        second.add(rename + moving + i + " TO " + to);
-      }
-    }
-    inPlace.addAll(second);
-  }
 
-  /** A table that others inherit from is shown by its parent's view. */
-  private static Map<Integer, View> viewsOf(Catalog catalog, Set<Integer> changed) {
-    Map<Integer, View> views = new LinkedHashMap<>();
-    for (Table table : catalog.tables()) {
-      if (changed.contains(table.id())) {
-        List<Shown> columns = new ArrayList<>(shown(table.columns()));
-        for (Table.Computed each : table.computed()) {
-          columns.add(
-              each.place(),
-              new Shown(
-                  each.number(), each.type() + each.collations(), each.typeOid(), each.name()));
-        }
-        views.put(
-            table.id(),
-            new View(table.schema(), table.name(), columns, new TableView(table)::create));
-      }
-    }
-    for (ParentTable parent : catalog.parents()) {
-      if (changed.contains(parent.id())) {
-        views.put(parent.id(), viewOf(parent, catalog, Attachments.NONE));
-      }
-    }
-    return views;
-  }
 
-  private static View viewOf(ParentTable parent, Catalog catalog, Attachments attached) {
-    return new View(
-        parent.schema(),
-        parent.name(),
-        shown(parent.columns()),
-        new ParentView(parent, catalog, attached)::view);
-  }
 
-  private static List<Shown> shown(List<Table.Column> columns) {
-    return columns.stream()
-        .map(
-            each ->
-                new Shown(
-                    each.number(), each.type() + each.collations(), each.typeOid(), each.name()))
-        .toList();
-  }
 }
