@@ -1,24 +1,9 @@
 package tidemark.core.controller;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import tidemark.core.gate.CopyPhase;
-import tidemark.core.gate.CopyReport;
-import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.TimedLsn;
-import tidemark.core.quarantine.ClosedTableHistory;
-import tidemark.core.quarantine.QuarantinedRelation;
-import tidemark.core.routing.Shard;
-import tidemark.core.schema.Catalog;
 
 /**
  * For each copy of a site, the LSN below which the rows that key updates have moved to it may be
@@ -30,8 +15,8 @@ final class MovedRowFloors {
   private final List<List<CopyState>> byShard;
 
   /**
-   * What the site had published a second or two ago. When a moved row comes late, one copy gets it first and the site
-   * publishes it, while the other's last report still says that it waits.
+   * What the site had published a second or two ago. When a moved row comes late, one copy gets it
+   * first and the site publishes it, while the other's last report still says that it waits.
    */
   private Lsn settled = Lsn.ZERO;
 
@@ -71,7 +56,8 @@ final class MovedRowFloors {
         .noneMatch(peer -> peer.confirmed().lsn().covers(settled))) {
       return settled;
     }
-    return byShard.stream().flatMap(List::stream)
+    return byShard.stream()
+        .flatMap(List::stream)
         .filter(other -> !other.shard().equals(copy.shard()))
         .filter(other -> other.mayApplyMore(nowNanos) && !other.awaitsRow())
         .map(other -> other.consistent().lsn().max(other.floor()))
@@ -89,5 +75,4 @@ final class MovedRowFloors {
         .reduce(Lsn::min)
         .orElseGet(() -> shard.stream().map(CopyState::floor).reduce(Lsn.ZERO, Lsn::max));
   }
-
 }

@@ -27,7 +27,6 @@ import tidemark.core.schema.Catalog;
 final class SiteState {
   private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
 
-
   private record Sample(long nanos, Lsn consistent) {}
 
   /**
@@ -65,8 +64,6 @@ final class SiteState {
 
   /** Never falls. */
   private TimedLsn highestPublished = TimedLsn.ZERO;
-
-
 
   /**
    * Whether the site has been open in this term, so that {@link #highestPublished} covers all that
@@ -480,8 +477,6 @@ final class SiteState {
     }
     return reports;
   }
-
-
 
   ClusterSnapshot.Site snapshot(
       WatermarkTracker watermarks,

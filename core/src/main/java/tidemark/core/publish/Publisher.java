@@ -74,5 +74,4 @@ public final class Publisher {
         now);
     consistent = now;
   }
-
 }

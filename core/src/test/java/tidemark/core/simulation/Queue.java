@@ -120,7 +120,6 @@ final class Queue {
     return trimmed == 0 ? start : frames.get(trimmed - 1).end();
   }
 
-
   List<Frame> untrimmed() {
     return List.copyOf(frames.subList(trimmed, synced));
   }

@@ -2,7 +2,6 @@ package tidemark.core.simulation;
 
 import java.util.HashMap;
 import java.util.Map;
-import tidemark.core.log.Lsn;
 
 /**
  * P3 and rule 7, for readers: no server of a site answers with less than any has answered before,
@@ -25,5 +24,4 @@ final class ReadsNeverGoBack implements Promise {
       highest.put(site, now);
     }
   }
-
 }

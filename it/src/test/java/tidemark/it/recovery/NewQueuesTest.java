@@ -805,7 +805,8 @@ class NewQueuesTest {
       new HeadSession(
           scope, main.heads().get(0), new HeadLayout(main, plan, id, queues + 1, Duration.ZERO));
       assertThatThrownBy(() -> head.standBy(Long.MAX_VALUE)).hasMessageContaining("other queues");
-      assertThatThrownBy(() -> head.lease().activate(Long.MAX_VALUE)).hasMessageContaining("other queues");
+      assertThatThrownBy(() -> head.lease().activate(Long.MAX_VALUE))
+          .hasMessageContaining("other queues");
 
       dataDirectory(replication).erase();
       replication.run().restart();

@@ -65,18 +65,15 @@ public final class JobEncoder {
     return begin('I').copy(row).end();
   }
 
-
   /** Replaces the row with the same key. Its unchanged TOAST values are not written again. */
   public JobEncoder update(Tuple row) {
     return begin('U').copy(row).end();
   }
 
-
   /** Deletes the row with the same key or, in a keyless table, one with the same values. */
   public JobEncoder delete(Tuple row) {
     return begin('D').copy(row).end();
   }
-
 
   /**
    * Replaces the row that has the key of {@code old} by one with another key, and keeps its
@@ -94,7 +91,6 @@ public final class JobEncoder {
     return this;
   }
 
-
   public int size() {
     return out.size();
   }
@@ -107,7 +103,6 @@ public final class JobEncoder {
   public byte[] toArray() {
     return out.toArray();
   }
-
 
   private JobEncoder begin(int wanted) {
     if (wanted != kind || segmentRows == mostSegmentRows || out.size() - rowsAt >= SEGMENT_BYTES) {
@@ -124,7 +119,6 @@ public final class JobEncoder {
     }
     return this;
   }
-
 
   private JobEncoder copy(Tuple row) {
     out.bytes(row.array(), row.offset(), Short.BYTES + row.sizeBytes());

@@ -136,7 +136,6 @@ public final class ToastValues {
     return heldBytes;
   }
 
-
   /** The value as it is stored, which may be compressed. */
   Optional<DatumReader> find(int valueId, Decompressor budget) {
     Value value = values.get(valueId);

@@ -109,7 +109,8 @@ public final class ConfigFile {
                 .orElse(Accepted.NOTHING));
     int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
     // "physical" keeps that decoder on a minor release that has not been checked, where "auto"
-    // falls back to the walsender: a p99 of 32 ms against 200 or more on the workload bank. It is off
+    // falls back to the walsender: a p99 of 32 ms against 200 or more on the workload bank. It is
+    // off
     // since such a release may have changed the WAL. Turn it on once its notes show no such change.
     // See journal/the-default-decoder.md.
     Decoding decoding =
@@ -265,21 +266,21 @@ public final class ConfigFile {
 
   private static Config.Apply apply(TomlSection section) {
     return new Config.Apply(
-            section.get("connections", TomlSection.number(1, 1000)).orElse(24),
-            // A skew bounds how far channels run ahead of a stalled one. Readers gain nothing,
-            // since they see whole transactions either way, so it is off and the others keep
-            // working. Set it where the applied positions must stay together. Neither gain nor cost
-            // in lag is on record. See journal/in-step.md.
-            section
-                .get("skew", value -> Quantity.skew(TomlSection.text(value)))
-                .orElse(MaxSkew.UNLIMITED),
-            section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
-            section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
-            section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)),
-            section.get("compact-within", ConfigFile::duration).orElse(Duration.ofSeconds(20)),
-            section
-                .get("cutoff-cap", value -> Quantity.bytes(TomlSection.text(value)))
-                .orElse(16L << 30));
+        section.get("connections", TomlSection.number(1, 1000)).orElse(24),
+        // A skew bounds how far channels run ahead of a stalled one. Readers gain nothing,
+        // since they see whole transactions either way, so it is off and the others keep
+        // working. Set it where the applied positions must stay together. Neither gain nor cost
+        // in lag is on record. See journal/in-step.md.
+        section
+            .get("skew", value -> Quantity.skew(TomlSection.text(value)))
+            .orElse(MaxSkew.UNLIMITED),
+        section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
+        section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
+        section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)),
+        section.get("compact-within", ConfigFile::duration).orElse(Duration.ofSeconds(20)),
+        section
+            .get("cutoff-cap", value -> Quantity.bytes(TomlSection.text(value)))
+            .orElse(16L << 30));
   }
 
   private List<NodeConfig> members(TomlSection nodes) {

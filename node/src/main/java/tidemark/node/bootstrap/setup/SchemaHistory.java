@@ -174,7 +174,6 @@ public final class SchemaHistory {
     return catalog;
   }
 
-
   /**
    * Adds a catalog. From time to time this also deletes the entries that are no longer needed.
    *

@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,7 +51,6 @@ public final class DefinitionReplay {
 
   private static final List<String> WITH_OTHERS_NAMES = List.of("DEFAULT", "PROTECTION", "RULE");
 
-
   private static final Map<String, Class<? extends Definitions.Item>> FOR_READERS =
       Map.of(
           "names", Definitions.Name.class,
@@ -67,8 +64,6 @@ public final class DefinitionReplay {
           "constraints", Definitions.Constraint.class,
           "sequences", Definitions.Sequence.class,
           "statements", Definitions.Statement.class);
-
-
 
   /** What a report has done to the items of one object. */
   private record Edit(Set<ReplayedItem> removed, Set<ReplayedItem> added) {}
@@ -216,7 +211,8 @@ public final class DefinitionReplay {
     if (!report.oldSnapshot() || !reading.snapshot().seesMoreThan(snapshot)) {
       return Set.of();
     }
-    Map<Integer, List<ReplayedItem>> after = news.stream().collect(Collectors.groupingBy(ReplayedItem::owner));
+    Map<Integer, List<ReplayedItem>> after =
+        news.stream().collect(Collectors.groupingBy(ReplayedItem::owner));
     return printed.stream()
         .filter(
             owner ->
@@ -225,10 +221,12 @@ public final class DefinitionReplay {
                         .anyMatch(
                             it -> it.owners().contains(owner) && !it.edits().containsKey(owner)))
         .filter(owner -> after.containsKey(owner) && originalOwners.contains(owner))
-        .filter(owner -> !ReplayedItem.rightsAndCode(itemsOf(owner)).equals(ReplayedItem.rightsAndCode(after.get(owner))))
+        .filter(
+            owner ->
+                !ReplayedItem.rightsAndCode(itemsOf(owner))
+                    .equals(ReplayedItem.rightsAndCode(after.get(owner))))
         .collect(Collectors.toSet());
   }
-
 
   /**
    * A command that renames does nothing else. So if a report shows one rename, the objects that it
@@ -239,10 +237,13 @@ public final class DefinitionReplay {
     if (skipped.isEmpty() || !reading.isExact()) {
       return;
     }
-    Map<Integer, List<ReplayedItem>> after = news.stream().collect(Collectors.groupingBy(ReplayedItem::owner));
+    Map<Integer, List<ReplayedItem>> after =
+        news.stream().collect(Collectors.groupingBy(ReplayedItem::owner));
     List<Integer> renamed =
         Sets.difference(printed, unprinted).stream()
-            .filter(owner -> ReplayedItem.isRenamed(itemsOf(owner), after.getOrDefault(owner, List.of())))
+            .filter(
+                owner ->
+                    ReplayedItem.isRenamed(itemsOf(owner), after.getOrDefault(owner, List.of())))
             .toList();
     for (int view : skipped) {
       Optional<FormerNames> names =
@@ -256,10 +257,10 @@ public final class DefinitionReplay {
     }
   }
 
-
   /** The view's owner is the one who renames. */
   private boolean haveOneOwner(int view, int renamed) {
-    return Stream.concat(ReplayedItem.in("names", itemsOf(view)), ReplayedItem.in("names", itemsOf(renamed)))
+    return Stream.concat(
+                ReplayedItem.in("names", itemsOf(view)), ReplayedItem.in("names", itemsOf(renamed)))
             .map(name -> name.get("role"))
             .distinct()
             .count()
@@ -278,9 +279,6 @@ public final class DefinitionReplay {
             .findAny();
   }
 
-
-
-
   /**
    * A reading that has passed over a view has its old text beside the new names. So this takes the
    * former names from the replay of an earlier, exact reading, which has had the same reports.
@@ -296,7 +294,8 @@ public final class DefinitionReplay {
     Map<Integer, String> scripts = new HashMap<>();
     if (!onlyRenamed.isEmpty()) {
       Map<Integer, FormerNames.Named> present = new HashMap<>();
-      byOwner.forEach((owner, own) -> ReplayedItem.named(own).ifPresent(named -> present.put(owner, named)));
+      byOwner.forEach(
+          (owner, own) -> ReplayedItem.named(own).ifPresent(named -> present.put(owner, named)));
       onlyRenamed.forEach(
           (view, names) -> names.script(present).ifPresent(script -> scripts.put(view, script)));
     }
@@ -495,7 +494,6 @@ public final class DefinitionReplay {
   private Set<ReplayedItem> itemsOf(int owner) {
     return byOwner.getOrDefault(owner, Set.of());
   }
-
 
   private void add(ReplayedItem item) {
     items.add(item);

@@ -190,7 +190,6 @@ public record Definitions(List<Item> items) {
       return kind == Kind.DOMAIN && definition.equals("CHECK (VALUE IS DISTINCT FROM NULL)");
     }
 
-
     public String subject() {
       return "constraint %s on %s".formatted(name, target);
     }

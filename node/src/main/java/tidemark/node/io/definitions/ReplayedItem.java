@@ -3,26 +3,15 @@ package tidemark.node.io.definitions;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidemark.core.ddl.SchemaChange.Redefined;
-import tidemark.core.ddl.TransactionSnapshot;
-import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 
 /** An element of one of the lists that {@code definitions.sql} prints, still as JSON. */
@@ -45,28 +34,28 @@ record ReplayedItem(String list, JsonNode fields) {
           "GRANT",
           "SECURITY_DEFINER");
 
-    int owner() {
-      return fields.get("owner").asInt();
-    }
+  int owner() {
+    return fields.get("owner").asInt();
+  }
 
-    boolean isStatement(String stage) {
-      return list.equals("statements") && fields.get("stage").asText().equals(stage);
-    }
+  boolean isStatement(String stage) {
+    return list.equals("statements") && fields.get("stage").asText().equals(stage);
+  }
 
-    boolean isPrivilege() {
-      return isStatement("REVOCATION")
-          || (isStatement("GRANT") && fields.get("subject").asText().startsWith("a grant on "));
-    }
+  boolean isPrivilege() {
+    return isStatement("REVOCATION")
+        || (isStatement("GRANT") && fields.get("subject").asText().startsWith("a grant on "));
+  }
 
-    ReplayedItem withSql(String sql) {
-      return new ReplayedItem(list, fields.<ObjectNode>deepCopy().put("sql", sql));
-    }
+  ReplayedItem withSql(String sql) {
+    return new ReplayedItem(list, fields.<ObjectNode>deepCopy().put("sql", sql));
+  }
 
-    /** A report has only the roles of its own objects, so none is ever taken away. */
-    boolean makesRole() {
-      return isStatement("FOUNDATION") && fields.get("subject").asText().startsWith("role ");
-    }
-  
+  /** A report has only the roles of its own objects, so none is ever taken away. */
+  boolean makesRole() {
+    return isStatement("FOUNDATION") && fields.get("subject").asText().startsWith("role ");
+  }
+
   static List<ReplayedItem> allOf(ObjectNode body) {
     List<ReplayedItem> found = new ArrayList<>();
     for (String list : DefinitionReader.LISTS) {
@@ -125,5 +114,4 @@ record ReplayedItem(String list, JsonNode fields) {
             Collectors.toMap(
                 Definitions.Column::number, Definitions.Column::unquoted, (one, other) -> one));
   }
-
 }

@@ -21,8 +21,8 @@ import tidemark.node.io.replica.layouts.Layouts;
 import tidemark.node.io.replica.reader.DemotedRole;
 import tidemark.node.io.replica.reader.ReaderSchema;
 import tidemark.node.io.replica.storage.RowArray;
+import tidemark.node.io.replica.versions.VersionsLayout;
 import tidemark.node.io.replica.versions.cutoff.CutoffTable;
-import tidemark.node.io.replica.versions.storage.TableLayout;
 import tidemark.node.io.replica.versions.tag.TaggedRows;
 import tidemark.node.io.replica.versions.view.FreedNames;
 import tidemark.node.io.replica.versions.view.ViewFunctions;
@@ -427,7 +427,6 @@ public final class Installation {
     return new Lsn(session.number("SELECT rebuilt_at FROM tidemark_data.shard"));
   }
 
-  /** How far each of the copy's channels has come. */
   /** See {@code unwaited_lsn} in {@code install.sql}. */
   public void raiseUnwaited(Lsn lsn) throws SQLException {
     session.call(
@@ -435,6 +434,7 @@ public final class Installation {
         lsn.bits());
   }
 
+  /** How far each of the copy's channels has come. */
   public List<ChannelProgress> progress() throws SQLException {
     return session.list(
         "SELECT * FROM tidemark_data.channel WHERE channel >= 0",
@@ -464,18 +464,12 @@ public final class Installation {
             ReaderSchema.schemas(),
             "format",
             Integer.toString(VersionedFormat.LAYOUT.written()),
-            "text_format",
-            Database.TEXT_FORMAT_CLAUSES,
-            "tags",
-            TaggedRows.installScript(),
-            "storage",
-            TableLayout.installScript(),
             "restore",
             Sql.load(Installation.class, "restore.sql"),
-            "freed_names",
-            FreedNames.installScript(),
             "readable",
-            ReaderSchema.functions(false) + ViewFunctions.installScript(false),
+            ReaderSchema.functions(false),
+            "versions",
+            VersionsLayout.bookkeepingScript(),
             "status",
             ReaderSchema.statusViews(false) + CutoffTable.installScript(false),
             "make_private",

@@ -4,16 +4,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Supplier;
-import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.FrameCache;
-import tidemark.core.apply.LockPool;
 import tidemark.core.capture.Admissions;
 import tidemark.core.controller.Assignment;
 import tidemark.core.controller.AssignmentLimit;
@@ -23,7 +18,6 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.versions.schedule.Scheduler;
 import tidemark.node.Heap;
-import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.Copy;
@@ -32,23 +26,16 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
-import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.KeptSiteCheck;
 import tidemark.node.bootstrap.setup.ReceiptCheck;
-import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.StoredAdmissions;
-import tidemark.node.io.cluster.LiveConfig;
-import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.Replica;
-import tidemark.node.io.replica.follow.EarlyGrants;
-import tidemark.node.io.replica.versions.ddl.SchemaChangeBarriers;
 import tidemark.node.role.apply.tables.BatchLoop;
 import tidemark.node.role.apply.tables.Destination;
 import tidemark.node.role.apply.tables.FrameSource;
-import tidemark.node.role.apply.versions.ApplySession;
-import tidemark.node.role.apply.versions.LargeItemPermit;
-import tidemark.node.role.apply.versions.MovedRowFetcher;
+import tidemark.node.role.apply.versions.ChannelWorkers;
+import tidemark.node.role.apply.write.ApplyResources;
 import tidemark.node.role.apply.write.ReplicaBackends;
 
 /**
@@ -59,25 +46,13 @@ final class ApplyAssignment implements AutoCloseable {
   private static final long WATCH_MILLIS = 200;
   private static final long PUSHED_BYTES = Heap.FOR_BUFFERS / 12;
 
-  /** What all assignments of a node share; {@code progressed} wakes the node's link to the gate. */
-  record Resources(
-      LiveConfig live,
-      Setup setup,
-      Supplier<Admissions> admissions,
-      LedgerClient ledgers,
-      Signal progressed) {
-    Config config() {
-      return live.get();
-    }
-  }
-
   /**
    * What applies the channels in the site's layout: it takes limits, and reports under an epoch.
    */
   private record Running(
       ObjIntConsumer<AssignmentLimit> limits, LongFunction<AssignmentProgress> reports) {}
 
-  private final Resources resources;
+  private final ApplyResources resources;
   private final Scope scope = new Scope();
   private volatile Optional<Running> running = Optional.empty();
   private volatile AssignmentLimit latest;
@@ -97,7 +72,7 @@ final class ApplyAssignment implements AutoCloseable {
    */
   private TimedLsn ceiling = TimedLsn.MAX;
 
-  ApplyAssignment(Scope parent, Resources resources, AssignmentLimit first, int gateTerm) {
+  ApplyAssignment(Scope parent, ApplyResources resources, AssignmentLimit first, int gateTerm) {
     this.resources = resources;
     this.gateTerm = gateTerm;
     latest = first;
@@ -218,64 +193,29 @@ final class ApplyAssignment implements AutoCloseable {
   private void applyToVersions(
       Scope run, Assignment placement, Replica replica, ReplicaBackends backends)
       throws SQLException, InterruptedException {
-    Copy copy = begunWith.copy(placement.copy());
-    MovedRowFetcher movedRows =
-        run.own(
-            new MovedRowFetcher(
-                resources.config(),
-                copy,
-                other ->
-                    StoredAdmissions.isOfThePresent(
-                        resources.admissions(), other, resources.setup())));
-    SchemaChangeBarriers barriers =
-        new SchemaChangeBarriers(resources.config(), copy, EarlyGrants::of);
     TimedLsn found = backends.consistent();
-    long cacheBytes = cacheBytes(placement);
-    List<AssignedChannel> channels =
-        placement.channels().stream()
-            .map(
-                id ->
-                    new AssignedChannel(
-                        id, new QueueReader(resources.ledgers(), id), new FrameCache(cacheBytes)))
-            .toList();
-    channels.forEach(channel -> channel.published = publishedFromQueues(found));
-    SchedulerDriver fresh =
-        new SchedulerDriver(
-            resources, placement, channels, () -> barriers.current().tables().size());
-    run.spawn("apply timer", fresh::runTimer);
+    ChannelWorkers workers =
+        new ChannelWorkers(
+            run,
+            resources,
+            placement,
+            begunWith.copy(placement.copy()),
+            cacheBytes(placement),
+            publishedFromQueues(found));
     synchronized (this) {
       running =
           Optional.of(
-              new Running((limit, term) -> fresh.setApplyLimit(limit), fresh::progressReport));
+              new Running((limit, term) -> workers.setApplyLimit(limit), workers::progressReport));
       setCeiling(resources.config().apply().skew().limit(found));
     }
     receivePushes(
         run,
-        channels.stream()
+        workers.channels().stream()
             .map(each -> new FramePushLinks.Target(each.id, each.frameCache, each::isNearEnd))
             .toList(),
-        fresh::framesPushed);
-    List<ApplyConnection> connections = new CopyOnWriteArrayList<>();
-    RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(ApplyConnection.class));
-    LockPool locks = backends.newLockPool(channels.size());
-    Semaphore largeItems = LargeItemPermit.newShared();
-    for (int i = 0; i < placement.connections(); i++) {
-      int number = i;
-      run.spawn(
-          "apply-" + i,
-          () -> {
-            LargeItemPermit largeItem = new LargeItemPermit(largeItems);
-            ApplyConnection applyConnection =
-                new ApplyConnection(
-                    new ApplySession(
-                        run, replica, barriers, movedRows, largeItem, placement.epoch(), locks),
-                    largeItem,
-                    problemLog);
-            connections.add(applyConnection);
-            applyConnection.run(fresh, number);
-          });
-    }
-    keepWatching(backends, connections, found);
+        workers::framesPushed);
+    workers.connect(replica, backends);
+    keepWatching(backends, workers, found);
   }
 
   private synchronized void setCeiling(TimedLsn next) {
@@ -286,8 +226,7 @@ final class ApplyAssignment implements AutoCloseable {
   /**
    * Notices a restart of the server even while no connection has work, and watches slow batches.
    */
-  private void keepWatching(
-      ReplicaBackends backends, List<ApplyConnection> connections, TimedLsn found)
+  private void keepWatching(ReplicaBackends backends, ChannelWorkers workers, TimedLsn found)
       throws SQLException, InterruptedException {
     MaxSkew skew = resources.config().apply().skew();
     for (boolean capped = !skew.equals(MaxSkew.UNLIMITED); ; ) {
@@ -298,9 +237,7 @@ final class ApplyAssignment implements AutoCloseable {
         capped = !next.equals(TimedLsn.MAX);
         setCeiling(next);
       }
-      for (ApplyConnection applyConnection : connections) {
-        applyConnection.watch(backends);
-      }
+      workers.watch(backends);
     }
   }
 

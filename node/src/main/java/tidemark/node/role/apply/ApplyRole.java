@@ -23,6 +23,7 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.BookieProbe;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.role.apply.tables.BatchRehearsal;
+import tidemark.node.role.apply.write.ApplyResources;
 
 /**
  * Applies whichever channels the gate assigns to this node. The assignments outlive the link to the
@@ -60,8 +61,8 @@ public final class ApplyRole {
   private void follow(Scope role) throws Exception {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper).inForceFor(role, zooKeeper);
-    ApplyAssignment.Resources resources =
-        new ApplyAssignment.Resources(
+    ApplyResources resources =
+        new ApplyResources(
             config, setup, StoredAdmissions.watch(role, zooKeeper), ledgers, new Signal());
     // Connect before asking for channels: until then they are better off on their current node.
     ledgers.connect();
@@ -88,7 +89,7 @@ public final class ApplyRole {
   }
 
   private void followApplyLimits(
-      Scope role, Scope scope, NodeLink link, ApplyAssignment.Resources resources, int gateTerm)
+      Scope role, Scope scope, NodeLink link, ApplyResources resources, int gateTerm)
       throws Exception {
     if (System.nanoTime() - lastLimitNanos > ORPHANED.toNanos() && hasHadGate) {
       getReady(scope, link);
@@ -139,7 +140,7 @@ public final class ApplyRole {
   }
 
   private synchronized void take(
-      Scope role, ApplyAssignment.Resources resources, List<AssignmentLimit> all, int gateTerm) {
+      Scope role, ApplyResources resources, List<AssignmentLimit> all, int gateTerm) {
     if (role.hasEnded()) {
       return;
     }

@@ -1,8 +1,6 @@
 /**
- * The apply role: threads and connections around the core's {@link tidemark.core.apply.Worker}s.
- *
- * <p>Each {@code ApplyConnection} carries out the turns that the {@link
- * tidemark.core.versions.schedule.Scheduler} gives it: it reads its channels' frames, fills a
- * batch, and commits that.
+ * The apply role: takes the gate's assignments, checks the copy, and receives the frames that
+ * capture pushes. An {@code ApplyAssignment} then hands its channels to {@code tables} or to {@code
+ * versions}.
  */
 package tidemark.node.role.apply;

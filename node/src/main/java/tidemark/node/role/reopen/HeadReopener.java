@@ -133,9 +133,11 @@ public final class HeadReopener {
     watching.ping(); // The copies' answers hold only if the head has not restarted again since.
     session.lease().actFor(head.gateToken(), plan.get().epoch());
     for (HeadReopening.Copy copy : plan.get().read()) {
-      session.lease().readFrom(
-          config.copy(copy.spec().name()),
-          Optional.of(new SchemaMarker(copy.views().marker(), copy.views().fingerprint())));
+      session
+          .lease()
+          .readFrom(
+              config.copy(copy.spec().name()),
+              Optional.of(new SchemaMarker(copy.views().marker(), copy.views().fingerprint())));
     }
     TimedLsn consistent = head.consistent();
     if (plan.get().publish().isPresent()) {

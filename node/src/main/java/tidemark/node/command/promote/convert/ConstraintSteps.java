@@ -1,31 +1,25 @@
 package tidemark.node.command.promote.convert;
 
-import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import tidemark.core.schema.Table;
-import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.command.promote.convert.ConversionStep.Fact;
 import tidemark.node.command.promote.convert.ConversionStep.OnFailure;
 import tidemark.node.io.definitions.Definitions.Constraint;
-import tidemark.node.io.definitions.Definitions.Index;
-import tidemark.node.io.definitions.Definitions.Name;
 import tidemark.node.io.definitions.Definitions.Relation;
-import tidemark.node.io.definitions.Definitions.Stage;
-import tidemark.node.io.definitions.Definitions.Statement;
-import tidemark.node.io.replica.follow.CarriedObjects;
-import tidemark.node.io.replica.site.SiteLayout;
-import tidemark.node.io.replica.storage.SafeDrop;
 
 /** Plans the steps that add checks and foreign keys, and validate those that are not proven. */
-record ConstraintSteps(PromotedTables promotedTables, ConversionSteps steps, OwnerRights rights, QueryReach queries, RowProofs proofs, SourceText text, InPlaceSteps inPlace, IndexSteps indexes, StandIns standIns) {
+record ConstraintSteps(
+    PromotedTables promotedTables,
+    ConversionSteps steps,
+    OwnerRights rights,
+    QueryReach queries,
+    RowProofs proofs,
+    SourceText text,
+    InPlaceSteps inPlace,
+    IndexSteps indexes,
+    StandIns standIns) {
   /** A domain's check locks the tables that use it. */
   void addAll() {
     List<Constraint> doubted =
@@ -166,5 +160,4 @@ record ConstraintSteps(PromotedTables promotedTables, ConversionSteps steps, Own
       }
     }
   }
-
 }

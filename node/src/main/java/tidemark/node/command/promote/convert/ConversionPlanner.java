@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.Table;
@@ -94,7 +93,9 @@ public final class ConversionPlanner {
             portability ->
                 proofs.mayMark() && steps.keysAreProven() && proofs.carryOver(portability),
             steps);
-    constraints = new ConstraintSteps(promotedTables, steps, rights, queries, proofs, text, inPlace, indexes, standIns);
+    constraints =
+        new ConstraintSteps(
+            promotedTables, steps, rights, queries, proofs, text, inPlace, indexes, standIns);
   }
 
   public static boolean hasVirtualColumns(Session session) throws SQLException {
@@ -424,13 +425,6 @@ public final class ConversionPlanner {
           sql;
     };
   }
-
-
-
-
-
-
-
 
   private void reportWhatCannotBe() {
     promotedTables.omissions().forEach(steps::leaveOut);

@@ -2,12 +2,14 @@ package tidemark.node.io.replica.versions;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.Definitions;
@@ -21,6 +23,7 @@ import tidemark.node.io.replica.versions.ddl.CopyMigrator;
 import tidemark.node.io.replica.versions.ddl.IndexBuilder;
 import tidemark.node.io.replica.versions.storage.TableLayout;
 import tidemark.node.io.replica.versions.tag.TaggedRows;
+import tidemark.node.io.replica.versions.view.FreedNames;
 import tidemark.node.io.replica.versions.view.ViewFunctions;
 
 /** Views over row versions, on a single server or a shard. They need nothing of the server. */
@@ -74,6 +77,24 @@ public record VersionsLayout(boolean behindHead) implements SiteLayout {
     public String analyze() {
       return "ANALYZE " + String.join(", ", layout.current(), layout.undo(), layout.versions());
     }
+  }
+
+  /**
+   * A site of real tables gets these objects too, and leaves them idle. So the code that publishes,
+   * sweeps, upgrades and promotes finds the same bookkeeping on every copy.
+   */
+  public static String bookkeepingScript() {
+    Map<String, String> values =
+        Map.of(
+            "text_format",
+            Database.TEXT_FORMAT_CLAUSES,
+            "tags",
+            TaggedRows.installScript(),
+            "storage",
+            TableLayout.installScript());
+    return ViewFunctions.installScript(false)
+        + FreedNames.installScript()
+        + Sql.template(VersionsLayout.class, "install.sql", values);
   }
 
   @Override

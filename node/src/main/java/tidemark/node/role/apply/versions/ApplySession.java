@@ -48,7 +48,7 @@ import tidemark.node.role.apply.write.StageTable;
  * A connection on which workers commit. Commits are asynchronous: the publisher's next synchronous
  * commit flushes all of them, before anything can be seen.
  */
-public final class ApplySession implements StagedChanges {
+final class ApplySession implements StagedChanges {
   private static final Logger LOG = LoggerFactory.getLogger(ApplySession.class);
 
   /** If a lock wait exceeds this, the batch fails and the blocked channel waits by itself. */

@@ -8,7 +8,7 @@ import java.util.concurrent.Semaphore;
  * ARCHITECTURE.md). A connection waits for its turn outside any transaction, and gives it up after
  * each batch.
  */
-public final class LargeItemPermit {
+final class LargeItemPermit {
   private final Semaphore shared;
   private boolean held;
   private volatile boolean awaited;

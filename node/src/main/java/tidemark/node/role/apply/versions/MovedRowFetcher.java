@@ -29,7 +29,7 @@ import tidemark.node.io.replica.versions.storage.HandoverTable;
  * one that does not answer, or may hold another history, is skipped for a while. All apply
  * connections of a node share these sessions.
  */
-public final class MovedRowFetcher implements AutoCloseable {
+final class MovedRowFetcher implements AutoCloseable {
   /** A handover is named by its LSN, which a restored source gives out again. */
   @FunctionalInterface
   public interface HistoryCheck {

@@ -1,6 +1,6 @@
 /**
- * What apply does to Tidemark's own tables in either layout: moving the channels' positions by
- * compare-and-set ({@code ChannelTable}), staging the chunks of open transactions ({@code
- * StageTable}), and ending the sessions of earlier assignments ({@code ReplicaBackends}).
+ * What apply needs in either layout: the node's {@code ApplyResources}, moving the channels'
+ * positions by compare-and-set ({@code ChannelTable}), staging the chunks of open transactions
+ * ({@code StageTable}), and ending the sessions of earlier assignments ({@code ReplicaBackends}).
  */
 package tidemark.node.role.apply.write;

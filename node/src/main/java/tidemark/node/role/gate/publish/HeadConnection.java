@@ -283,9 +283,11 @@ public final class HeadConnection {
     } else if (action instanceof HeadAction.Refuse) {
       session.lease().refuseReaders();
     } else if (action instanceof HeadAction.ReadFrom read) {
-      session.lease().readFrom(
-          term.config().copy(read.copy()),
-          read.views().map(views -> new SchemaMarker(views.marker(), views.fingerprint())));
+      session
+          .lease()
+          .readFrom(
+              term.config().copy(read.copy()),
+              read.views().map(views -> new SchemaMarker(views.marker(), views.fingerprint())));
     } else if (action instanceof HeadAction.EndHungReaders hung) {
       session.readers().endHung(hung.shard(), hung.fromNanos(), hung.toNanos());
     } else {

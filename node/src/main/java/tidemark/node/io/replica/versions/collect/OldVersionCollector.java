@@ -426,7 +426,10 @@ public final class OldVersionCollector {
     }
   }
 
-  /** Call after anything that updates the planner's row count of an undo table. See install.sql. */
+  /**
+   * Call after anything that updates the planner's row count of an undo table. See
+   * versions/install.sql.
+   */
   private void inflateRowEstimate(String undo) throws SQLException {
     tolerateLock("SELECT tidemark_data.inflate_row_estimate('" + undo + "')");
   }

@@ -1,18 +1,18 @@
 package tidemark.node.io.replica.versions.head;
 
-import tidemark.node.io.replica.PromotedCheck;
-import tidemark.node.io.replica.Installation;
-import tidemark.node.base.postgres.Database;
-import tidemark.core.ProblemException;
-import java.time.Duration;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import tidemark.core.ProblemException;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.AdvisoryLocks;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.ReplicaSuitability;
 import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.ddl.LockBudget;
@@ -65,7 +65,8 @@ public final class HeadInstaller {
   }
 
   /** Refuses a database that is not this replicator's head, and adds what a restored one lacks. */
-  static void admit(Session session, DatabaseUri uri, HeadLayout layout, Duration networkTimeout) throws SQLException {
+  static void admit(Session session, DatabaseUri uri, HeadLayout layout, Duration networkTimeout)
+      throws SQLException {
     PromotedCheck.refuse(session, uri, false);
     Installation.requireRestored(session);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
@@ -101,5 +102,4 @@ public final class HeadInstaller {
       session.execute(statement);
     }
   }
-
 }

@@ -1,49 +1,15 @@
 package tidemark.node.io.replica.versions.head;
 
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Collection;
-import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tidemark.core.ProblemException;
-import tidemark.core.log.Lsn;
 import tidemark.core.log.QueuesId;
 import tidemark.core.log.TimedLsn;
-import tidemark.core.quarantine.ExponentialBackoff;
-import tidemark.core.quarantine.QuarantinedRelation;
-import tidemark.core.quarantine.ReducedCatalog;
-import tidemark.core.quarantine.StorageForm;
-import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.Copy;
-import tidemark.node.base.config.DatabaseUri;
-import tidemark.node.base.postgres.Database;
-import tidemark.node.base.postgres.ServerWatch;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.base.task.InjectionPoints;
-import tidemark.node.base.task.Scope;
-import tidemark.node.io.definitions.RoleSet;
-import tidemark.node.io.replica.Installation;
-import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.PromotedPeers;
 import tidemark.node.io.replica.ReadOnlyDefault;
-import tidemark.node.io.replica.ddl.CatalogVersions;
-import tidemark.node.io.replica.ddl.ReaderEviction;
-import tidemark.node.io.replica.follow.DefinitionFollower;
-import tidemark.node.io.replica.follow.FollowingHead;
-import tidemark.node.io.replica.follow.RoleDelivery;
-import tidemark.node.io.replica.quarantine.QuarantineTable;
-import tidemark.node.io.replica.versions.ddl.SchemaChangeBarriers;
-import tidemark.node.io.replica.versions.head.HeadMigrator.Progress;
 
 /** Which gate may change a head, and whether that head is the site's active one. */
 public final class HeadLease {
@@ -207,5 +173,4 @@ public final class HeadLease {
   static SQLException takenOver() {
     return new SQLException("another gate has taken this head over", "40001");
   }
-
 }

@@ -2,7 +2,6 @@ package tidemark.node.io.replica.versions.head;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -14,28 +13,21 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.QueuesId;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.ExponentialBackoff;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.quarantine.StorageForm;
 import tidemark.node.RateLimitedLog;
-import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.ServerWatch;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.RoleSet;
-import tidemark.node.io.replica.Installation;
-import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.PromotedPeers;
-import tidemark.node.io.replica.ReadOnlyDefault;
 import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.ddl.ReaderEviction;
 import tidemark.node.io.replica.follow.DefinitionFollower;
@@ -101,7 +93,6 @@ public final class HeadSession {
   /** A spare's own LSN does not advance, so its names go by {@link #published}. */
   private boolean isSpare;
 
-
   private final DefinitionFollower definitions;
   private final RoleDelivery roles;
 
@@ -149,11 +140,6 @@ public final class HeadSession {
     lags = session.queryBoolean("SELECT lags FROM tidemark_data.head");
     lease.adoptQueues();
   }
-
-
-
-
-
 
   public HeadLease lease() {
     return lease;
@@ -436,12 +422,10 @@ public final class HeadSession {
     lease.standBy(activeEpoch);
   }
 
-
   /** The servers of its site that are promoted by this head's own record, and may still be. */
   public List<String> promotedPeers() throws SQLException {
     return PromotedPeers.remaining(session, layout.site());
   }
-
 
   /**
    * The head has no table of a later schema change. One that lags may have published some steps of
@@ -450,7 +434,6 @@ public final class HeadSession {
   public Lsn schemaSince() throws SQLException {
     return lags ? Lsn.MAX : new Lsn(session.number("SELECT since FROM tidemark_data.head"));
   }
-
 
   /** The catalog in force at {@code next} must be the one that was last followed in full. */
   public TimedLsn publish(TimedLsn next) throws SQLException {
@@ -523,7 +506,6 @@ public final class HeadSession {
     return definitions;
   }
 
-
   private TimedLsn publishRows(TimedLsn next) throws SQLException {
     if (!mayHoldNames) {
       return setLsn(next);
@@ -554,7 +536,6 @@ public final class HeadSession {
     session.call("SELECT tidemark_data.serve(?, 'Infinity')", lease.gateToken());
   }
 
-
   /**
    * Lets readers in until this time on our clock. It is counted from a time that the head has
    * already told us: a request that lay in a paused head's socket must not open it when it wakes.
@@ -565,6 +546,4 @@ public final class HeadSession {
     double until = then + (double) (nanos - System.nanoTime()) / 1e9;
     session.call("SELECT tidemark_data.serve(?, ?)", lease.gateToken(), until);
   }
-
-
 }

@@ -1,6 +1,5 @@
 package tidemark.node.io.replica.versions.view;
 
-import tidemark.node.io.replica.versions.view.ViewShape.Shown;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,11 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
@@ -32,7 +28,7 @@ import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.ddl.CatalogDiff;
-import tidemark.node.io.replica.storage.PrivateObjects;
+import tidemark.node.io.replica.versions.view.ViewShape.Shown;
 
 /**
  * The views that readers use, on a single server or a head, across one change of catalog. Those
@@ -54,8 +50,6 @@ public final class ReaderViews {
       List<String> columns,
       boolean returns,
       boolean used) {}
-
-
 
   /** Views are changed between its two statements, in one transaction; see {@code names.sql}. */
   private record Schemas(String argument) {
@@ -315,7 +309,6 @@ public final class ReaderViews {
         (Object) after.values().stream().map(ViewShape::qualified).toArray(String[]::new));
   }
 
-
   private static List<String> suspensions(Session session, List<String> views) throws SQLException {
     return session.texts(
         Sql.load(ReaderViews.class, "suspend.sql"), (Object) views.toArray(String[]::new));
@@ -566,10 +559,4 @@ public final class ReaderViews {
     return "AND (SELECT tidemark.matches_lsn(%1$s, '%2$d')) AND tidemark.matches_lsn_planning(%1$s, '%2$d')\n"
         .formatted(Sql.literal(view.schema() + "." + view.name()), id);
   }
-
-
-
-
-
-
 }

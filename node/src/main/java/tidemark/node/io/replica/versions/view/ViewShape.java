@@ -2,39 +2,25 @@ package tidemark.node.io.replica.versions.view;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import tidemark.core.log.Lsn;
-import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ParentTable;
-import tidemark.core.schema.ReadLimit;
-import tidemark.core.schema.ReadLimits;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
-import tidemark.core.schema.UserType;
-import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
-import tidemark.node.io.replica.ddl.CatalogDiff;
 import tidemark.node.io.replica.storage.PrivateObjects;
 
 /** The view that a catalog asks for under a table's name: its columns, and how it is created. */
-record ViewShape(String schema, String name, List<Shown> columns, Function<ViewConditions, String> create) {
+record ViewShape(
+    String schema, String name, List<Shown> columns, Function<ViewConditions, String> create) {
   /** A column. Its number stays the same when it is renamed or retyped. */
   record Shown(int number, String type, int typeOid, String name) {
     boolean isSameAs(Shown other) {
@@ -116,8 +102,7 @@ record ViewShape(String schema, String name, List<Shown> columns, Function<ViewC
       aside.add("ALTER VIEW %s RENAME TO %s".formatted(qualified(), moving));
       inPlace.add(
           "CREATE SCHEMA IF NOT EXISTS %2$s; ALTER VIEW %1$s.%3$s SET SCHEMA %2$s; ALTER VIEW %2$s.%3$s RENAME TO %4$s"
-              .formatted(
-                  Sql.name(schema), Sql.name(next.schema()), moving, Sql.name(next.name())));
+              .formatted(Sql.name(schema), Sql.name(next.schema()), moving, Sql.name(next.name())));
     }
     String rename = "ALTER VIEW " + next.qualified() + " RENAME ";
     List<String> second = new ArrayList<>();
@@ -138,8 +123,8 @@ record ViewShape(String schema, String name, List<Shown> columns, Function<ViewC
    *
    * @param columns those of the old view. A column's privileges follow its number, not its name.
    */
-  static List<String> privileges(
-      Session session, String old, List<Shown> columns, ViewShape next) throws SQLException {
+  static List<String> privileges(Session session, String old, List<Shown> columns, ViewShape next)
+      throws SQLException {
     Map<Integer, String> names =
         next.columns().stream().collect(Collectors.toMap(Shown::number, Shown::name));
     List<Shown> kept =
@@ -154,5 +139,4 @@ record ViewShape(String schema, String name, List<Shown> columns, Function<ViewC
             old));
     return script;
   }
-
 }

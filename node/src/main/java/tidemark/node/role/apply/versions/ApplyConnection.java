@@ -1,4 +1,4 @@
-package tidemark.node.role.apply;
+package tidemark.node.role.apply.versions;
 
 import java.sql.SQLException;
 import java.time.Duration;
@@ -34,8 +34,6 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.io.replica.ChannelPosition;
 import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeException;
-import tidemark.node.role.apply.versions.ApplySession;
-import tidemark.node.role.apply.versions.LargeItemPermit;
 import tidemark.node.role.apply.write.ReplicaBackends;
 
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */

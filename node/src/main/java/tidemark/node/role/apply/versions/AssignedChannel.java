@@ -1,4 +1,4 @@
-package tidemark.node.role.apply;
+package tidemark.node.role.apply.versions;
 
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ import tidemark.node.io.replica.LockHolders;
 import tidemark.node.role.apply.write.ReplicaBackends;
 
 /** One channel on this node: where its frames come from, and the problem that it reports. */
-final class AssignedChannel extends ScheduledChannel<Future<?>> {
+public final class AssignedChannel extends ScheduledChannel<Future<?>> {
   private static final Future<?> NOTHING = CompletableFuture.completedFuture(true);
 
   private record ReadAhead(long from, CompletableFuture<List<Frame>> frames) {}
@@ -113,7 +113,7 @@ final class AssignedChannel extends ScheduledChannel<Future<?>> {
     }
   }
 
-  boolean isNearEnd() {
+  public boolean isNearEnd() {
     return waitingBytes() < frameCache.capacityBytes();
   }
 

@@ -1,4 +1,4 @@
-package tidemark.node.role.apply;
+package tidemark.node.role.apply.versions;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +23,7 @@ import tidemark.core.versions.schedule.TentativeBatch;
 import tidemark.core.versions.schedule.Turn;
 import tidemark.node.Heap;
 import tidemark.node.base.task.Signal;
+import tidemark.node.role.apply.write.ApplyResources;
 
 /**
  * Lets many threads use the {@link Scheduler}, and delivers its turns to the connections. An event
@@ -54,7 +55,7 @@ final class SchedulerDriver {
   private final AtomicLong finishedTurns = new AtomicLong(System.nanoTime());
 
   SchedulerDriver(
-      ApplyAssignment.Resources resources,
+      ApplyResources resources,
       Assignment assignment,
       List<AssignedChannel> channels,
       IntSupplier replicatedTables) {

@@ -1,4 +1,4 @@
-package tidemark.node.role.apply;
+package tidemark.node.role.apply.versions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
