@@ -7,11 +7,12 @@
  * ARCHITECTURE.md). If that fails, or might have failed, the caller discards the worker and builds
  * another from the progress stored in the replica.
  *
- * <p>The batches of one large part may be written concurrently if they share no row. Each updates
- * the progress last, after the previous batch has committed, so a channel still has one position.
+ * <p>On real tables, {@code core.tables} gives all workers one target, and a batch keeps only the
+ * last version of each row.
  *
- * <p>Every committed version of a row is kept, stamped with the LSNs between which it was current
- * (rule 6 in ARCHITECTURE.md). So the consistent LSN may land anywhere, and workers need not agree
- * on batch boundaries.
+ * <p>On {@code versions} it keeps every committed one, with the LSNs between which that was current
+ * (rule 6 in ARCHITECTURE.md), so workers need not agree on where batches end. There the batches of
+ * one large part may be written concurrently if they share no row. Each updates the progress last,
+ * after the previous one has committed, so a channel still has one position.
  */
 package tidemark.core.apply;

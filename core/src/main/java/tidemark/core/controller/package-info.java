@@ -8,8 +8,9 @@
  *   <caption>Who decides what</caption>
  *   <tr><td>How far the workers may apply <td>{@code WatermarkTracker}, {@code SiteState.applyLimit}, {@code OperatorPause}
  *   <tr><td>Which node applies which channels <td>{@code ChannelAssigner}, {@code ApplyNodeRoster}
+ *   <tr><td>How far a site of real tables may commit <td>{@code CommitLimit}
  *   <tr><td>What a copy publishes <td>{@code CopyPublisher}
- *   <tr><td>Which head is active, and what it publishes <td>{@code HeadPublisher}, {@code HeadSchema}, {@code SpareHeads}
+ *   <tr><td>Which head is active, and what it publishes <td>{@code HeadPublisher}, {@code ActiveHead}, {@code SpareHeads}
  *   <tr><td>Which copy a head reads <td>{@code CopyChooser}, {@code CopyHealthProbe}
  *   <tr><td>When a restarted server may answer <td>{@code RecoveryTarget}, {@code LeadershipChecks}
  *   <tr><td>Which frames and WAL are still needed <td>{@code ClusterState.retention}, {@code ProgressWatchdog}

@@ -1,5 +1,6 @@
 /**
- * Decides when transactions become visible to readers.
+ * Decides when transactions become visible to readers of a copy whose channels commit separately.
+ * On real tables the batch's own commit does that.
  *
  * <p>The consistent LSN is the lowest {@link tidemark.core.publish.ResolvedLsn} of all channels.
  * What workers report is only a hint, since a crash of the replica may have lost their commits. So

@@ -1,5 +1,5 @@
 /**
- * The commands that an operator runs: their options in {@code cli}, and the two large ones, {@code
- * promote} and {@code verify}.
+ * The commands that an operator runs. {@code cli} has their options, and each large one has a
+ * package for its work.
  */
 package tidemark.node.command;

@@ -2,9 +2,9 @@
  * Prints a heap tuple from the physical WAL as exactly the {@code TupleData} that {@code pgoutput}
  * would send for it.
  *
- * <p>{@link tidemark.core.wal.tuple.SourceLayouts} says how the published tables are stored, and
- * {@link tidemark.core.wal.tuple.RowPrinter} prints their rows. The text of a value is that of the
- * type's output function under the settings of Tidemark's sessions: ISO dates, the {@code postgres}
+ * <p>{@link tidemark.core.wal.tuple.TableLayout} says how a published table is stored, and {@link
+ * tidemark.core.wal.tuple.RowPrinter} prints its rows. The text of a value is that of the type's
+ * output function under the settings of Tidemark's sessions: ISO dates, the {@code postgres}
  * interval style, UTC, shortest floats, hexadecimal {@code bytea} and the C monetary locale.
  *
  * <p>No input is trusted. Whatever is unknown, malformed or too large raises an {@link

@@ -14,7 +14,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 
 /**
- * Checks the signature that {@code announce.sql} puts in a logical message's prefix. The secret is
+ * Checks the signature that the event trigger puts in a logical message's prefix. The secret is
  * read from the source at each connection, and is kept neither in the queues nor on the replica.
  * Only keepers store it.
  */

@@ -8,5 +8,9 @@
  * SourceDivergenceCheck} first verifies that its WAL continues the WAL that was read before.
  *
  * <p>Alongside, {@code TableResyncScheduler} resyncs closed tables.
+ *
+ * <p>The heir ({@code WarmSpare}) decodes a moment behind the leader, and its decoder goes on from
+ * there after a takeover. Each queue's last frame has a tally of the large transactions that are
+ * open on it, so their chunks are not sent again ({@code SentChunks}).
  */
 package tidemark.node.role.capture;

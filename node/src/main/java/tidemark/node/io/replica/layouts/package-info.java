@@ -1,2 +1,5 @@
-/** The one place that asks which layout a copy has. */
+/**
+ * Chooses a site's layout, and finds out which one a database has. Other code asks the {@code
+ * SiteLayout} that it gets here what that can do.
+ */
 package tidemark.node.io.replica.layouts;

@@ -5,5 +5,8 @@
  * with what gets in its way: a reader's old snapshot ({@code OldSnapshotWatch}), a bloated table
  * ({@code Compaction}), and a comparison that needs the rows as they were at some LSN ({@code
  * PastSnapshot}).
+ *
+ * <p>It runs on real tables too. There it finds no undo, and only sweeps catalogs, retired types,
+ * staged chunks and fragments.
  */
 package tidemark.node.io.replica.versions.collect;
