@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After ZooKeeper had been away for several session timeouts, a bookie had several sessions. The expiry of a stray one closes the
 live one, which holds the bookie's registration.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** On a source of 15, a child had dropped a NOT NULL that it had inherited, and had a null there. A single server's promotion listed "NOT NULL on" every table above it as left out, for all their columns, and so an identity.
 They then took nulls.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A table was closed when `resync --all` or a rebuild began, and then the source was lost. `promote --source-lost` fenced the replica, and failed
 each time with "relation tidemark_retired_... does not exist".

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A column with a default was added with event triggers off, and other DDL on that table came before the next
 comparison. The replica's old rows had NULL for good.

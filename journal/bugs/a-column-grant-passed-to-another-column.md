@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The source dropped `contact` and renamed `card` to `contact` in one transaction. A reader who had been granted only the
 old `contact` read the card numbers.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role that may only make temporary tables forged the note of a former replica identity on one. `destroy` and
 `resync --all` failed for as long as its session lasted.

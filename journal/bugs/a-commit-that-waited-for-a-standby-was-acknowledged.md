@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The synchronous standby died, and commits waited. Then `synchronous_standby_names` became `'*'`, as a failover manager sets it when no standby is left.
 Capture had confirmed those commits already, so its next reply had them acknowledged, before it [stopped](capture-stood-in-for-a-synchronous-standby.md).

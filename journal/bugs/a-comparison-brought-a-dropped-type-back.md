@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round. An untraced finding of the fuzzer, from before this round, fits it.
+**Found by.** The review of the code at format 6. An untraced finding of the fuzzer, from format 6 or earlier, fits it.
 
 **How it showed.** A table took the name of a type that had just been dropped, and was unknown on the replica (42809, 42P01). The
 log of the fuzzer's seed 3130033 fits this.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** With an installer that is no superuser, as on a hosted service, `DETACH PARTITION ... CONCURRENTLY` on an excluded table failed with 42501.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** One member's transaction log failed its checksum. After a restart of all nodes the cluster stood still until an operator emptied that member's directory.
 

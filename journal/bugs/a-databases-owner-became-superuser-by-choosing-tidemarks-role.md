@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The owner ran `ALTER DATABASE ... SET role` to itself, and made a schema named like that of `tidemark grants`.
 `destroy`, connected as a superuser, called the function there, which ran `SET ROLE NONE`.

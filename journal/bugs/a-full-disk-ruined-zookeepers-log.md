@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** Each member's disk was full for a moment, and all went on. After a restart of all three, the ledgers of the last 24 s were forgotten, and the
 source had released their WAL. If the write was cut in a record's first bytes, the server ended at every start with "Unreasonable length".

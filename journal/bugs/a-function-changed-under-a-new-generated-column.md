@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** Before 18, one transaction added a generated column that calls a user's function, while another overloaded a name in that
 function and dropped it again. The source stored `mine`, and the replica computed `c`. A function that was replaced on the replica was never

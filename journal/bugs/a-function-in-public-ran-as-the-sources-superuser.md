@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The database had an event trigger that is enabled `ALWAYS`, and a role with `CREATE` on `public` made an
 `array_to_string` there. `destroy` called it as a superuser. Any function that the event trigger itself calls could be taken over

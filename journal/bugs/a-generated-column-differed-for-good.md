@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** A reading of the documents at the start of this round.
+**Found by.** A reading of the documents at format 6.
 
 **How it showed.** `(1 + rate) ^ 360` had other digits on 16 than on 15, and `f::text` of a `float8` followed the writer's
 `extra_float_digits` on one release. `to_tsvector('english', 'added university')` is `'ad' 'univers'` up to 17, `'add' 'univers'` on 18 and

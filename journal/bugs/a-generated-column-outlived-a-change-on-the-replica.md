@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After `ALTER TEXT SEARCH CONFIGURATION english` on the replica, a column of `to_tsvector('english', ...)` got other values than on
 the source, and its table stayed open. An upgrade of the replica's glibc or ICU would have done the same to `lower()`.

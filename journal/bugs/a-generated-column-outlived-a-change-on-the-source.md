@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After the source's text search configuration or dictionary was changed without DDL, a column of `to_tsvector('english', ...)` got other values than on the replica.
 Its table stayed open until the next full comparison, for up to ten minutes. A change while Tidemark was stopped, such as an upgrade of glibc or ICU, closed it only after the backlog.

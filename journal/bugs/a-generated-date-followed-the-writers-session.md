@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** On PostgreSQL 17, `JSON_VALUE(j, '$.d' RETURNING date)` of `01/02/2024` is 1 February for a writer with a German
 `DateStyle`, and 2 January on the replica. `RETURNING timestamptz`, a path with `time_tz()` and `age()` of two `timestamptz` follow the writer's

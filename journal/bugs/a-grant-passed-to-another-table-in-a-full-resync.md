@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** While replication was stopped, the source dropped `rates` and renamed `salaries` to `rates`. After `resync --all`, the
 readers of the old `rates` read the salaries. Columns fared the same.

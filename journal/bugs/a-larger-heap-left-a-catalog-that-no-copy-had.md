@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** While the queues took no frames, a wide row closed its table. Capture was restarted with a larger heap, and passed the row on. The
 history of catalogs still had the table closed, and the next attempt or a rebuilt copy would have started from that.

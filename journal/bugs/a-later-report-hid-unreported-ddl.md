@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round, as part of [what the look at the catalogs misses](ddl-that-the-look-at-the-catalogs-misses.md).
+**Found by.** Known at format 6, as part of [what the look at the catalogs misses](ddl-that-the-look-at-the-catalogs-misses.md).
 
 **How it showed.** Tidemark was stopped, or busy, during two commands. At the LSNs in between:
 - a table that was made by `EXPLAIN ANALYZE CREATE TABLE AS`, and then dropped, gave 42P01. All triggers were on;

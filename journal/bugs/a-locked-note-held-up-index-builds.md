@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role [queued a lock on a note](any-role-on-the-source-can-hold-up-capture.md). A user's `CREATE INDEX CONCURRENTLY` waited for as long, and the status
 spoke of a large transaction.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** A parent was renamed into `include` while another transaction had locked its partition. Until the next
 comparison the partition gave 42P01, and not 40001. One that should have left was still replicated.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code and a reading of the documents, at the start of this round.
+**Found by.** The review of the code and a reading of the documents at format 6.
 
 **How it showed.** While a job that refreshes every materialized view held `signing_secret`, a new partition went unreported, and
 the replica showed a hold without its posting. Any role that may log in could lock the view too.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** A reading of the documents at the start of this round.
+**Found by.** A reading of the documents at format 6.
 
 **How it showed.** `{[a,b),[C,d)}` read `{[C,d)}` on a replica with another locale, for good.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role made an SQL function named `count`, in any schema or as a temporary one, whose body said `FROM ONLY ledger`. Every session's
 `SELECT count(*) FROM ledger` then raised 0A000.

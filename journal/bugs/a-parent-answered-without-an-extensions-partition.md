@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** After `ALTER EXTENSION ... ADD TABLE` of a partition, its parent lacked those rows on the replica for good.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The source dropped `a.t`. The owner of the replica's schemas `a` and `b` swapped their names between Tidemark's `CREATE VIEW a.t`
 and its `GRANT`. Every role could then read `b.t`. The test stages that moment with an event trigger.

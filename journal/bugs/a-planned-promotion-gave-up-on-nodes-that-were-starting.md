@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** A tester of this round's fixes.
+**Found by.** A tester of the fixes of format 7.
 
 **How it showed.** The gate answered after 25 s, and capture would have after 50. At 40 s the command failed with "the replica is stalled". Nothing was changed.
 

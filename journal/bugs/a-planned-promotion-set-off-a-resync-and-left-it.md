@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** A tester of this round's fixes.
+**Found by.** A tester of the fixes of format 7.
 
 **How it showed.** Tidemark was stopped, and `resync --all --no-wait` had left its request. `promote` ran the node, which began the resync. The command then failed with "the replica has no consistent state", and stopped the node. Readers got 40001 until Tidemark was started.
 

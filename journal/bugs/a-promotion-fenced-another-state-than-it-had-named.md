@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading. If a sync began while the operator was being asked, or the queues were drained, the checks before the fence were skipped. If a
 sync ended meanwhile, its new state was promoted, and the report said that it had been discarded.

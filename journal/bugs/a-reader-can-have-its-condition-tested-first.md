@@ -2,7 +2,7 @@
 
 Open. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** On a single server, with `SET cpu_operator_cost = 1e308`, a temporary function in a subquery is called for unpublished and replaced
 rows of a table that the reader may read. It takes no right but `TEMP`.

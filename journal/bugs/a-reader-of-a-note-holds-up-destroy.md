@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role read `read_limit` and kept its transaction open. `destroy` waited for it, and said so. The slot and the triggers were gone by then, so the source came to no harm.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Any role of the replica could make a temporary view with a constant of `regproc` that is the OID of a table's apply function. At
 that table's next schema change Tidemark could not drop the function, and all tables stood still. A constant for its row type, a shard's view or a

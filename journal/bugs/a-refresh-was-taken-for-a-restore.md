@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After `REFRESH ... WITH NO DATA` of all materialized views of a copy, Tidemark waited for ever for its restore to finish. `REFRESH
 ... CONCURRENTLY` of them failed.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A copy rejected one row of an `UPDATE`, and the source was lost before the resync had ended. [The list of the table's later changes](later-changes-of-a-left-out-table-were-thrown-away.md) had nothing of that transaction,
 or of any until the resync was requested. It also lacked what a transaction had done to a table before it rewrote it, and what the other shards had applied.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A role with `CREATE` on a schema of the replica made the function that an index or a generated column of the source
 names, and became a superuser when Tidemark built the index or wrote a row.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** Capture restarted while the replica applied a large transaction. The bookie took no more frames, and the status blamed the cap.
 

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A superuser restored a dump of the data alone into a replica that had its rows. A table without a key showed each row twice. And a
 promotion of a restored copy that no gate had seen made an empty table of one that the restore had failed to load.

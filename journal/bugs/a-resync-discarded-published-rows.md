@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** The source was lost during the resync of a table of a million rows. The promoted database had under a fifth of them, and the report called
 those "the rows that it had".

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** An index that a user has made on a table's storage is gone after a resync if it uses a function, operator or type that is not built in. So it is
 if the table was in quarantine, or is renamed in the same change.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** The source was stopped during `resync --all`. The replica had no rows left, and `promote` refused.
 

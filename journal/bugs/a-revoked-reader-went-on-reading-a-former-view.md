@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A reader made a function with a `RETURN` body on a table's view, and the source dropped a column. After `REVOKE`, the function
 still gave the table's current rows. So did a reader's view after the grant on one of two columns was revoked.

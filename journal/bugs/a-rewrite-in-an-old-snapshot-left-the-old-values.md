@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The fuzzer, before this round, for the failed `UPDATE`. The review of the code at the start of this round traced it, and found the old values.
+**Found by.** The fuzzer, at format 6 or earlier, for the failed `UPDATE`. The review of the code at format 6 traced it, and found the old values.
 
 **How it showed.** A `REPEATABLE READ` transaction ran `ALTER TYPE ... USING` on a column on which another had granted a right
 since its snapshot. The replica kept the old values. After `REPLICA IDENTITY FULL` beside a virtual column, the same left the

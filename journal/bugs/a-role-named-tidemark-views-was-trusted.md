@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** On a head, the owner of a schema created a role `tidemark_views`, and as that role put its own view in a table's place.
 `verify` ran the view's function as `postgres`. Since PostgreSQL 16, `CREATEROLE` is not meant to give that much.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A large transaction dropped a table in a savepoint, rolled that back and committed, and capture restarted just
 then. Either some channels waited for ever at a barrier, or capture stopped with a false "the source has lost WAL".

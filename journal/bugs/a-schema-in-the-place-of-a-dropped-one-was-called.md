@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After an administrator had dropped Tidemark's schema by hand, a role with `CREATE` on the database could make one of that name, and become a superuser.
 It had as long as the node ran.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Found by reading. A role with `CREATE` on the database could make a schema with the name of a later attempt at
 the initial sync. An interrupted sync would then keep its rows, even if the source had been restored to before their snapshot.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role owned a replicated schema on the replica. It renamed the schema, and made a type under the old name of one
 of the source's, with a cast from that. The next update of a table whose key is a domain over it ran the cast's function as a superuser. No race was needed: rows are found by a

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A user's table had the name of the source's next one, and another had the name `displaced_OID_name` that it was to get. The replica stayed
 before that commit, even if Tidemark's role was a superuser.

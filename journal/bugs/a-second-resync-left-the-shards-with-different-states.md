@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** One shard had published nothing since a resync of all tables, so that was run again, and the source was lost meanwhile. `promote` refused:
 "the site is being filled anew, and cannot go back to its state from before".

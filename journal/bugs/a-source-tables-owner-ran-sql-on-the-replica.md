@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role renamed an index to and fro while another session altered the table. Within a hundred commands the replica had run
 `CREATE ROLE ... SUPERUSER`, which stood in a literal of the index's predicate. An innocent rename could make the replica leave an index out.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The replica's administrator has a table `admins`, which a function reads by name. An ordinary role creates `admins` on the source. The
 administrator's table is renamed, and the function returns that role's rows. A role with `CREATE` on the source's database can do this for any schema that

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** With two copies a shard, the source was lost during `resync --all`. `promote --source-lost` waited for queues that were gone, and failed.
 

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** A tester of this round's fixes.
+**Found by.** A tester of the fixes of format 7.
 
 **How it showed.** The head had never been active. The command said "the replica has no consistent state", and to wait for the sync, though the site could be promoted.
 

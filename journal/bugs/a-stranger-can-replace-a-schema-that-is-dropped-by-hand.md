@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A superuser dropped Tidemark's schema while it ran. A role with `CREATE` on the database committed a schema and a function of the same names between
 [the check](a-schema-in-the-place-of-a-dropped-one-was-called.md) and the next statement, and that function ran with Tidemark's rights.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role with `CREATE` on the source's database made schemas with the names of the next attempts. `resync --all` then failed with "already exists" until they were dropped.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** While `destroy` waited for its confirmation, an administrator dropped the schema `tidemark_grants_…`. A role with `CREATE` on the database made one of that name, with a function `uninstall`.
 It ran with Tidemark's rights. `install` and `remove` had the same gap, for a moment.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Any role could hold the advisory lock by which `DROP INDEX CONCURRENTLY` asks Tidemark to unpublish a table. The table stayed published without its replica identity,
 so PostgreSQL refused its updates until the command had ended.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A schema or publication that any role with `CREATE` on the database can make counted as an installation. One with a later attempt's number made a restored source
 pass for one that had the first snapshot's history. A number beyond 32 bits threw an exception, and a copied comment held up a first start. A session that only set its

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** A superuser's table had an index whose function, also a superuser's, called another role's by name. The initial sync ran
 that one as a superuser.

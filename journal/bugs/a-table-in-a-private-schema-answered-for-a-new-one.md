@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Tidemark's role on the replica was no superuser. A user had `risk.reports` in a schema of its own, and the source created a table of that
 name. The replica went on, and readers got the user's rows.

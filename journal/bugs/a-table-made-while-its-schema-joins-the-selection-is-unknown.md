@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** One transaction creates a table in a schema that is not selected, while another renames that schema into `include`.
 After both had committed, the table gave 42P01 and not 40001, until the next comparison.

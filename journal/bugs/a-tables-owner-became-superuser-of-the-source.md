@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The owner made a partial index whose predicate calls its own function, and commented the table's array type as
 Tidemark does to note a former replica identity `USING INDEX`. At `destroy`, or when the table left the selection, the function

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A table was made `OF` a temporary type. `ALTER TYPE ... CASCADE` then rounded its values, and the session's end dropped it. The replica showed the old
 rows through both, until the next comparison.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A domain's owner gave it a temporary function as its default. The session's end dropped the function, the domain and the columns of that type.
 The replica showed those columns until the next comparison.

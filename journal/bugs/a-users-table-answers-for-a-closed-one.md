@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A user's type on the replica had the name of a new table, which was therefore closed, and had no view. The user replaced the type by a
 table, and readers got its rows. So they did if the user had a table of that name, and the source's failed before its view was made.

@@ -2,7 +2,7 @@
 
 Open. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role with `CREATE` in a replicated schema has a table there, and the source creates one of that name. The replica stays before that
 commit, for all tables, until the name is free. The status says so. The same goes for a type or an index, and for a schema in which

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The owner of a schema on the replica dropped a table's view, made one of that name, and granted it to everyone. After the
 next `ALTER TABLE` on the source, everyone could read the table. On a head, the user's view opened the table's portions at once. A role that may

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** A `regclass` value read `pg_temp_3.staging` on the replica for good, where the source printed an OID once the session had
 ended.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** A `regrole` value had the old name for a second after `ALTER ROLE ... RENAME`, and for good after a rename and its
 reversal while Tidemark was stopped.

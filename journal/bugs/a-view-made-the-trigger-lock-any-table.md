@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role that could create in one schema held `ACCESS EXCLUSIVE` on a table that it had no right to, for as long as it liked.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** While one channel's batch with a wide row was slow, all of the copy's connections were closed with "the replica neither works on a
 batch nor answers it". A batch that always takes over two minutes would have been started again for ever.

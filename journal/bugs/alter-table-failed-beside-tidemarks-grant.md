@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** Without a superuser, a user's `ALTER TABLE` failed with "tuple concurrently updated" while a resync began.
 

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** On a replica that lacked an extension, its types became text. The values read the same, but conditions and sorts gave
 other rows than on the source, also after a promotion. `check` only warned.

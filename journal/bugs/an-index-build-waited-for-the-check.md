@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round. An untraced finding of the fuzzer, from before this round, fits it.
+**Found by.** The review of the code at format 6. An untraced finding of the fuzzer, from format 6 or earlier, fits it.
 
 **How it showed.** During `check` or a first start, `CREATE INDEX CONCURRENTLY` on any table waited for an unrelated open `ALTER
 TABLE`. The log of the fuzzer's seed 3130027 shows the same two waits.

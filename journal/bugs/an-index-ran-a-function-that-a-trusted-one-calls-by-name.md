@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A superuser's function on the replica had the body `'SELECT public.trap($1)'`, and `trap` was an ordinary role's. Building the
 source's index on that function ran `trap` with Tidemark's rights.

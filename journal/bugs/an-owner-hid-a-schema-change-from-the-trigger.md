@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The owner worked out the version that a partition would have after a rewrite, and put it into the setting
 `reported`. Until the next comparison, the replica showed the old values beside new rows. A value that was no JSON made the

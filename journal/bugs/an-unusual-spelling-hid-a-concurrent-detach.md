@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** After `DETACH PARTITION ... CONCURRENTLY` written with `TABLE"p"`, `U&"p"` or a nested comment, the parent
 showed the detached rows until the next comparison.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading. A role that may create schemas on the replica could make `tidemark_retired_9..._0_0.versions_rates_16400`. When `rates` was closed,
 that table would be kept in place of the real rows. A promotion would give its rows as the last whole ones, and run its triggers with Tidemark's rights.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** A client with no secret connected to the bookie's loopback port and read queued rows, although the data
 directory has mode 700.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A role that may only make temporary tables put a parent's OID into the setting `suspended`, and altered a table
 of its own. 179 of 200 reads of the parent were refused.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role with no grant created a temporary view that named one of Tidemark's functions by its OID. On a single server, a comment
 on it with a number too large made every publish fail. On a head, the next schema change failed for as long as the view was there.

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** No table moved, while other writers on the source went on.
 A role kept a read of [the note](../../docs/operating/source.md#notes-on-the-source) `read_limit` open, and ran `CREATE RULE` on it in a second session.

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The stream broke amid a backlog of over 16 MB with DDL in it, and the next attempt decoded all the rest once more before it passed on a commit.
 From reading, a scan that outlasted the stream's timeout could have repeated for as long as the backlog did.

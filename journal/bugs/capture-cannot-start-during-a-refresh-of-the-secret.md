@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A superuser's job has refreshed every materialized view, and has not committed. A capture that starts meanwhile stands
 still until it does. Nothing is lost, and no answer is wrong.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With `synchronous_standby_names = '*'` and the only standby down, the source went on acknowledging commits.
 

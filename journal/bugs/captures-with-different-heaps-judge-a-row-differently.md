@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** A row that one heap could take closed its table with a smaller one. After a failover within that commit, some channels would have
 had a barrier that the others lacked.

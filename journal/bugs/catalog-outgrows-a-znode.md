@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** Capture failed at the same commit with `ConnectionLoss`, and a first start never ended. Any user could cause it with some 30 wide
 tables.

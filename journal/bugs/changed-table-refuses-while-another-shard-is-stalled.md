@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** After an `ADD COLUMN` it raised 40001 for the whole stall.
 

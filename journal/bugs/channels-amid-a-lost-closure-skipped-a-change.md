@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The data directory was lost between the barriers that close a table after unreported DDL. After the next start, the replica stopped for good at
 the next barrier. From reading, a channel whose next change was a row skipped that row.

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The data directory was lost, and `EXPLAIN ANALYZE CREATE TABLE AS` ran before the next start. The consistent LSN never moved again.
 

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** With two files in one folder, every command went by the `run.json` of the default data directory, whichever
 file it was given. A cluster file that mixed one replicator's source, replica or directories with another's was not noticed

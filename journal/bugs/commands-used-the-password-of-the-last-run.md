@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** A tester of this round's fixes.
+**Found by.** A tester of the fixes of format 7.
 
 **How it showed.** The replica's password was changed, there and in the file, while `run` was stopped. `promote --source-lost --config` failed to log in, and its hint was to put the right password in the URI.
 

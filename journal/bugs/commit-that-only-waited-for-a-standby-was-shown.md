@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** From reading. The source is cut off from its synchronous standby, and has no `synchronized_standby_slots`. All commits wait, and none is visible there.
 After a second capture passed them on. A failover to that standby would lose them, and the replica would have shown transactions that no client of the source ever saw.

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The source named a synchronous standby that was down, and committed with `synchronous_commit = local`. One role turned that on for a commit of its own, and the replica stood still while other writers went on.
 

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A table whose key has a composite type got `REPLICA IDENTITY FULL`. If a publication of the user's had a column list for it, every `UPDATE` failed with 42P10.
 

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** One machine had `run` and the replica, and returned to a snapshot of its disk: the replica opened at the old
 LSN. With no old disk at all: the data directory was lost while the first site lagged, and the second was rebuilt from it and

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The status said only "Entry digest does not match", though the source still had the WAL.
 

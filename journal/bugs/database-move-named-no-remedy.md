@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** With a backlog from before `ALTER DATABASE ... SET TABLESPACE`, the status said only "could not map filenumber".
 

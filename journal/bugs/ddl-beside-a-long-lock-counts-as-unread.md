@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of an earlier round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of fixes before format 7; which of them was not recorded.
 
 **How it showed.** A table with a default was locked exclusively, other DDL committed, and the source was lost before the lock ended. `promote --source-lost` then gave no grants
 until it was run again with `--accept-old-grants`. Nothing was granted wrongly.

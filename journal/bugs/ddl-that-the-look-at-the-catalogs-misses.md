@@ -2,7 +2,7 @@
 
 Open. Wrong answer. It concerns the commits that a walsender decodes, which by default are few unless the source [does not allow the physical decoder](../../docs/operating/decoding.md).
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** While Tidemark is stopped, a superuser sets `event_triggers = off` in a session (PostgreSQL 17 and later), makes a partition with rows, and drops it. At the LSNs in between, the parent lacks those rows.
 

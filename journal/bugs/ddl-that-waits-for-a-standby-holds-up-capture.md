@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The source's synchronous standby is down, and other writers go on with `synchronous_commit = local`. A transaction that wrote rows, and also ran DDL or took a lock as DDL does, waits for the standby. The replica stands still behind it.
 

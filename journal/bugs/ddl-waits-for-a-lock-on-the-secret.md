@@ -2,7 +2,7 @@
 
 Open. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** While a superuser's `REFRESH` of every materialized view is uncommitted, all DDL on lasting objects waits, whatever its `lock_timeout`.
 A member of `pg_read_all_data` can bring that about too, by queueing for such a lock, as any role can for a system catalog.

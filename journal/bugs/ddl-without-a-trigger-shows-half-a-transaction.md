@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With the event triggers off, a new partition's posting was missing beside its hold. So it was after an `ATTACH`, a `DETACH`, a `DROP` or a
 rewrite. After `EXPLAIN ANALYZE CREATE TABLE AS`, the table gave 42P01. All that lasted until capture had compared the catalogs.

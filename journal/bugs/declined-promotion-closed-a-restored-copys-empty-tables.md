@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A copy was restored from a dump, without an error. One partition was empty, as on the source. `promote --source-lost` was answered with no, and said
 "nothing was changed". But it had closed that partition, and every later promotion left it out, with its parent.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** It took the physical decoder, DDL that fired no trigger, and a kill among that commit's frames.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A superuser's view on the source called an ordinary role's function. That role had run `ALTER DEFAULT PRIVILEGES` on the
 replica, and could read the view after the promotion.

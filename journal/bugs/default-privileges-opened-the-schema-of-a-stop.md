@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The source had `ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO teller`. Before her session was ended, she created `guard(varchar[])` in the new schema
 `tidemark_stop_…`. The promotion called it in the place of its own `guard(text[])`, as a superuser.

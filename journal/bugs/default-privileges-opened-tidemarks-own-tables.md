@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** After `ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES`, an ordinary role put a trigger on `tidemark.consistent`, and was a
 superuser at the next publish. With `SELECT` it read the shards' password in `tidemark.promotion_step`.

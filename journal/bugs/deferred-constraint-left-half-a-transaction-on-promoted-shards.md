@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A transaction wrote to two shards, and broke a `UNIQUE ... INITIALLY DEFERRED` of a table that lives on one of them. The client got 23505, and the other shard had committed its part. Nothing had failed.
 

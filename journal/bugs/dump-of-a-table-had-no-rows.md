@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** A reading of the documents at the start of this round.
+**Found by.** A reading of the documents at format 6.
 
 **How it showed.** `pg_dump -t` and `-n` of the replica wrote the views' definitions, and said nothing.
 

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** A head returned with an empty disk while `resync --all` ran or waited. For all that time it gave 42P01, which no client
 retries, and not 40001.

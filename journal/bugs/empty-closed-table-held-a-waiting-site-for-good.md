@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A test closed a table without rows, with `queue.copies = 1` and a site that waits for closed tables. The resync
 never ended, and the table stayed closed at every site.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** The last commit had been streamed, and wholly rolled back to a savepoint. After a crash of the source and the
 loss of the data directory, capture stopped with a false "the source has lost WAL".

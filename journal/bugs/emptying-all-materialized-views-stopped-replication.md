@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** After `REFRESH ... WITH NO DATA` of every materialized view, the next DDL stopped replication until `resync
 --all`.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role of the source had a policy whose literal ran a domain's check, which slept on the replica. The conversion waited in that step, and neither database took writes.
 

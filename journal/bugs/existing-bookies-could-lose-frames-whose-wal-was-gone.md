@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** Known from the design. Servers that Tidemark does not run lack its patches, so one old or full disk can lose
 acknowledged frames. The source had by then recycled their WAL.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A grant of `CONNECT` that another role had made came back as the owner's, so revoking that role's would no longer
 have removed it. `default_transaction_read_only = off` on the database was gone, so the server's default applied.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** After Ctrl-C or an unexpected error neither database took writes, and a second attempt that failed did not mend
 that. After a refusal, pooled connections that had reconnected meanwhile stayed read-only.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A replicated view that a user's view depended on stayed as `tidemark.former_view_N`. Its readers saw all rows of the
 table through it, and could update them if they had `ALL` on the view.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The disk came down to its reserve while one channel was behind the others. One small frame of that channel would have let
 everything be applied and trimmed, but the bookie did not take it.

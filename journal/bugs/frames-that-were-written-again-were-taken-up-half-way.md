@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Two of three queue nodes lost frames that only a second site had taken. That site stood still for good: "the frames do not form a chain". In a unit test, a worker
 whose cursor did fit a new frame skipped items of it, or the chunks before it, without an error.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The healthy copy stops at the queues' cap for as long as the freeze lasts.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The gate froze in the middle of a schema change on a site's only head. Its successor published nothing for 60 s and
 blamed a copy, and the table's readers hung.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** From its creation until the revocations, any user of the replica could execute a function in an untrusted language that
 the source keeps from `PUBLIC`, such as one that reads the server's files. The same went for a `SECURITY DEFINER` trigger function, and a

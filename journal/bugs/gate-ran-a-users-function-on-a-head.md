@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** `postgres_fdw` had been installed in `public` at version 1.0, as an upgraded server has it. A user made a function
 `postgres_fdw_disconnect(text)` there, and the gate called it every 2 s. The schema's owner could have done the same with any version, by swapping

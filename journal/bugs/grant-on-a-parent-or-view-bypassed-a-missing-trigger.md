@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A partition's trigger could not be made, so the promotion withheld that partition's grants. A clerk inserted the row that
 the trigger forbids through the partitioned table, through a view, and through a rule.

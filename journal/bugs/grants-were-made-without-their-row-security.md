@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A user of the source made a schema `tidemark_step`. Every step that runs as an owner then failed, row security among
 them, and the grants were made all the same.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A table got another key while the event triggers were off, and a key update kept a TOASTed value. All tables stood still.
 

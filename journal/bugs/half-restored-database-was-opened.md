@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Tidemark ran while its replica was restored from a dump. As soon as its own small tables were loaded, the gate opened the
 server, and a table that had not had its turn was empty for readers. A promotion did not look either.

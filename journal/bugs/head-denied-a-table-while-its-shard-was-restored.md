@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A dump was being restored into the copy that a head reads, without `--single-transaction`. For a part of that time, the head's readers got 42P01 and not 40001.
 

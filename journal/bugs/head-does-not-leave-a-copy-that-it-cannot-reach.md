@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** In the timetable `head-cut` of the promise check, no read was answered for 30 s.
 

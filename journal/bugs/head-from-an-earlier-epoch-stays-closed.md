@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The conditions of cluster.md hold, but the site's apply node does not reopen the head.
 

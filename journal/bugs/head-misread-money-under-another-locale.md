@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A reader whose `lc_monetary` writes `$1.234,56` got 1234.00 from a head for an amount of 12.34, if the shard's default was
 C. Locales with another currency symbol only gave an error.

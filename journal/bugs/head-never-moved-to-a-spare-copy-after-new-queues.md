@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The data directories were removed, and the spare copy was built again. The status said `following`, but when the first
 copy was lost, every read failed.

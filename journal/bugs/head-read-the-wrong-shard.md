@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** Two shards changed places, in the file or by address, or one was restored from the other's backup. The head found no
 row for a key, or counted 1,070 of 1,000 accounts.

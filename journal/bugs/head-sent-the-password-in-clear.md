@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A copy's URI had `channel_binding=require`. A server that asked for a password in clear, as a man in the middle would,
 got it from the head.

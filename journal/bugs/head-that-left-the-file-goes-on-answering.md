@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A site's only head and the copy that it read were taken out of the file, and a new head was put in. The old one still ran,
 and answered at its old LSN while the new one showed more.

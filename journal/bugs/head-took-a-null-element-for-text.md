@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A reader with `array_nulls = off` got `{"NULL",x}` from a head for `{NULL,x}`. With that setting on a shard, a condition
 on such an array found no row.

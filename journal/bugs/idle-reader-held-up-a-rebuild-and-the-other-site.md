@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** One reader was idle in a `READ COMMITTED` transaction when its server was to be rebuilt. The rebuild waited for it
 without limit and pinned the queues, so the other site stopped at their cap too.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** It never ended while the replica hung in an initial sync or a rebuild.
 

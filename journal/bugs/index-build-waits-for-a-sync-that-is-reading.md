@@ -2,7 +2,7 @@
 
 Open. Harm to the source.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** In the promise check it waited up to 13 s, behind an initial sync, rebuilds and `verify`. It waits as long as those read, also for an index on another table.
 

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** It waited up to 30 s.
 

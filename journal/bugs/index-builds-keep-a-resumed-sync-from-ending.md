@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A resumed sync was removing the rows that had changed since its first attempt. After ten seconds it gave way to a `REINDEX CONCURRENTLY`
 on the source, and had all of those rows to remove again.

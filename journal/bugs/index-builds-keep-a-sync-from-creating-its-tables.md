@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The replica needed over ten seconds to create the tables, and `REINDEX CONCURRENTLY` ran again and again on the source. Each
 attempt lost its snapshot, and the next began with the first table.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** On a healthy head of PostgreSQL 17 or later, `postings LEFT JOIN holds ... WHERE NOT EXISTS (SELECT FROM freezes)
 LIMIT 2` returned two rows although `freezes` had one. So did `WHERE $1` with a false parameter, in a generic plan.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A large transaction changed 1,000 keys and kept a TOASTed value. With many more channels than connections, all tables stood still for good.
 

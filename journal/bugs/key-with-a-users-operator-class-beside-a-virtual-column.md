@@ -2,7 +2,7 @@
 
 Open. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The replica identity was an index on a `numeric` column, with an operator class that tells `1.0` from `1.00`. The table closed with a duplicate key,
 and so did each resync. Other tables went on.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The source's key told `a` from `A`, and the column did not. The table closed, and every resync failed. So did an index with
 `text_pattern_ops` on a `citext` column.

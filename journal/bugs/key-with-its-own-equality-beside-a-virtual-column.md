@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The replica identity was an index with `text_pattern_ops` on a `citext` column, and had both `a` and `A`. The table closed with a duplicate key,
 and so did each resync. Other tables went on. By reading, the same held for a table that a publication has with a column list.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** `promote` was killed after it had stopped the source, and then the replica went down. The next attempt failed, and neither database took writes.
 

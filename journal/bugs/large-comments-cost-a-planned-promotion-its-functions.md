@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** When all definitions together exceeded a twelfth of the heap, which any role can bring about with comments, a reading
 kept only those below 64 kB or 4 kB. A planned promotion stopped the source all the same, and said only afterwards that the longer functions

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** After a pause in which 40 tables each got 6.5 MB, or one transaction of 40 rows of 15 MB, the node ended with `OutOfMemoryError` at
 every start.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** 40 `ALTER TABLE`s on 1,000 partitions ended the node with `OutOfMemoryError`, and again at a restart.
 

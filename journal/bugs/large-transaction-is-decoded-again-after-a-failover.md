@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With the physical decoder, half way through five million rows, the replica [stood still for 5 s](../batch-limits.md#a-new-capture), and followed again after 11. With a walsender, 7 s and more were seen. A frozen primary that is listed first in the source's URI cost 51 s.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A gate of the earlier queues fenced a copy, or activated a head, just after new queues had reset the epochs. Half the time the new epochs never
 exceeded that one. `promote` could likewise prefer a spare head that had missed the reset.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A table was rewritten, and the source was lost before its resync had ended. The rows that were inserted or updated after the rewrite had reached the replica, and were nowhere in the promoted database.
 

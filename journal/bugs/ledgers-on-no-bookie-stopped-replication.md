@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Two of three queue nodes returned empty. The third was down when some ledgers were written and closed, and ZooKeeper, on another machine, still listed them. Every read
 failed with "no queue node returns entry", until an operator removed all data directories.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code and the promise check, at the start of this round.
+**Found by.** The review of the code and the promise check at format 6.
 
 **How it showed.** `postings LEFT JOIN holds` on a head found no hold for any posting, while `holds` was closed on the shard, or the
 shard was already past a `TRUNCATE` of it. The second needs no fault. Both tables had to be on one shard, or the reader had to enable

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** In `REPEATABLE READ` or `SERIALIZABLE`, `VALIDATE CONSTRAINT` on a keyless table held `ACCESS EXCLUSIVE` until
 the commit. The user's own `FULL` was noted as Tidemark's, and undone by the next comparison.

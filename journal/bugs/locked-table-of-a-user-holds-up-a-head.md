@@ -2,7 +2,7 @@
 
 Open. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A user has a table in a replicated schema of a head, and a prepared transaction has locked it. The source creates a table of that name.
 The site stays before that commit, for all tables, until the transaction has ended.

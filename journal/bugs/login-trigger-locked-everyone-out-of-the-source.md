@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** On PostgreSQL 18 the source recorded each login in a table. After Ctrl-C the promotion could not give the source back.
 Neither the next attempt nor `destroy` could connect, and no database took writes.

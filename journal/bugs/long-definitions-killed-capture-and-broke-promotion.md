@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** Any user's comment of 300 MB ended the node with `OutOfMemoryError`, at every start. One of 21 MB crashed `promote`. With
 over 20 MB of definitions, an interrupted promotion never resumed.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** In plain SQL, beside a synchronous standby: `waits_for_standby` was true at nearly every poll for as long as such a job ran, so the source
 would have kept all its WAL meanwhile.

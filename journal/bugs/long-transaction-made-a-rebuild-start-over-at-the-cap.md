@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** More than the cap was written while the source's snapshot waited for an open transaction. Capture stood still until that ended, and the
 rebuild then started over.

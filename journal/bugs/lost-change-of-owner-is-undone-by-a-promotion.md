@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A table was taken from its owner, and the source was lost before the definitions were read again. After `promote --source-lost` the former owner had the table, with its later rows.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** One transaction changed the key of a row with a TOASTed value, and then altered the table. A trigger that was put on the replica by hand
 dropped the saved row. All tables stood still. No other way to lose such a row is known.

@@ -2,7 +2,7 @@
 
 Open. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A read hangs on a frozen copy, and holds up a schema change on the head. The head closes the tables that have changed and goes on,
 but only up to 213 of them with PostgreSQL's defaults. Then the site stands still until that reader has ended, and the log says why.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** A new walsender reread such a transaction in silence. Capture ended it and started another. With the physical decoder a handover
 was enough.

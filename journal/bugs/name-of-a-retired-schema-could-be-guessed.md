@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading: a role with `CREATE` on the replica's database makes schemas `tidemark_retired_LSN_N_OID` for the LSNs to come. The change that needs one of them fails on the replica, and its table closes.
 

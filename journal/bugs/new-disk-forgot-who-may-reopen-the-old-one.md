@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading. A site's own apply node loses the gate and the server, and remembers an LSN. The node leaves the file, the server gets an empty or older disk, and
 the gate publishes more on that. When the first disk comes back while the node still runs, the node opens it, and the consistent LSN has gone back.

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Known before this round. The promise check found it too.
+**Found by.** Known at format 6. The promise check found it too.
 
 **How it showed.** In the promise check, a table had refused for ten seconds when `run` was back from a restart. For 3 s its status had an LSN and no closed table. It did not report health.
 

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A partition was renamed and a new one took its name, just before the source was lost. Both that name and its schema's needed quotes. In the promoted database the new partition took duplicates.
 

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** Shard 0 had been rebuilt from the source while shard 1 lagged. The data directory was then lost. Shard 1 ended
 with 1,494 rows of 2,000, and the status was fine.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Three times in some sixty restarts on a busy machine, the gate led but the bookie, capture and apply never started. The log said nothing.
 

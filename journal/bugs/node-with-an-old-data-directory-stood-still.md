@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** `run` came back with an earlier image of its data directory. It never went on, and the status blamed another
 gate, although the source had all that was needed.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** By reading: if the nodes' files differ in who is a gate, or in which apply nodes name a site, two heads can answer or a
 server can open too early. A head that is not on Linux trusts its wall clock for its lease.

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** If the copy froze during a query of the probe, readers got answers from the spare copy, and `/readyz` gave 503 for 8 s.
 

@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** While Tidemark was stopped, a member of `pg_write_all_data` set `read_limit` to 1, and the source restarted. Capture stopped with
 "the source has lost WAL that Tidemark had already read". Nothing wrong was published. By reading, so it does if a note is set to a recent LSN, or if a replaced capture lowers it in the microseconds between

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A generated `tsvector` of a very long word, or an empty `tsquery`, blocked the initial sync for good, and made apply ever slower.
 

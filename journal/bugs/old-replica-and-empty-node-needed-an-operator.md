@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** The replica returned with an old disk, and the node with an empty one. Readers were refused until someone ran
 `resync --all`.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading, and then on a shard alone: a snapshot from before a rebuild still had its old LSN. A copy that is built from its peer
 has views that admit that LSN, so the head's reader would find the new tables empty.

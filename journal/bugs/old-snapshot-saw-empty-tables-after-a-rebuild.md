@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** With the replica's role as `docs/operating/security.md` has it, a `REPEATABLE READ` transaction that spanned a rebuild of its
 server found every table empty, at its old consistent LSN.

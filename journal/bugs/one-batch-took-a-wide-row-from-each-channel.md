@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After one transaction of 40 rows of 15 MB on 40 channels, the node sometimes ended with `OutOfMemoryError`, although
 [that had been fixed](large-items-exhaust-the-heap.md). A dump of the heap showed one batch with about ten such rows.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** `FROM ONLY parent` had the children's rows in a `LANGUAGE sql` function that a view or an operator called, and in a user's view or function that a change
 of columns had left on a former view.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading, and then in the controller alone. A site has two heads, and a gate whose file names only the spare takes over. If that gate
 cannot reach the copy that the other head reads, both can answer for up to 3 s, the other at its old LSN.

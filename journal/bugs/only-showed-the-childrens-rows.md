@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** `SELECT count(*) FROM ONLY parent` on the replica counted the rows of its children too.
 

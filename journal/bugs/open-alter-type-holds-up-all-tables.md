@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** It lasts as long as the transaction. 8 s of renames held the replica up for three minutes.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** Any user of the machine can read such a password for some milliseconds. A node's certificate cannot be revoked, and a sustained
 flood of connections keeps members out.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** `tidemark pause && psql ...` read a replica that had yet to reach the pause. With two sites, `pause` said
 `reached` while the second was still applying.

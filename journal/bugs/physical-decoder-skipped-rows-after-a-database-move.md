@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** After `ALTER DATABASE ... SET TABLESPACE` during a backlog, a posting arrived without its hold, for good.
 

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** By reading; no wrong row of this decoder is known. With a source that was made to print floats otherwise, the replica showed the physical decoder's value
 until a sample met one. Large transactions were never compared.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** A client that reconnected and said `BEGIN READ WRITE` went on committing on the source, and so did a
 subscription. Dozens of rows were missing from the promoted database.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A policy on a column `system_user` went from PostgreSQL 15 to 17, where that word is a function.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A machine lost power while Tidemark waited for its answer, and booted again. The initial sync or a rebuild hung, a reset replica stayed closed, or a head went on ending its readers.
 

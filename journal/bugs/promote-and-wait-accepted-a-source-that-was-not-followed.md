@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** With a source restored from a backup, which capture refuses, `wait` exited with 0 and `promote` said that it
 had all commits. With a wrong `source` in the file, a stranger was made read-only and its definitions were used.

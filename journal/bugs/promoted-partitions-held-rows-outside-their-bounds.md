@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** With hash partitions of an enum, 7 of 12 look-ups found nothing. So did one in range partitions of text under another
 locale. A check on text was marked as valid though a row broke it.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A sequence that Tidemark's role could not read gave 1,002 after 50,000, in a planned promotion and without a word. After
 a loss, one that also filled a second table gave values that rows had.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** After a promotion of shards, one shard fails as a transaction commits. The client gets an error, and the other shard has committed its part.
 

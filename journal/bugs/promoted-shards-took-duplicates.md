@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** After a promotion of shards, two accounts could get the same number: a unique index other than the key held within each shard only.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role that had `fee(text)` on the source made `fee(int)` on the replica, which on the source is a superuser's. The
 promotion did not refuse. It replaces such a function's body and later its owner, so the role keeps the grants that it has made on it, and

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The promoted database lacked columns' `n_distinct`, `CLUSTER ON`, indexes' storage options, some options of aggregates
 and ranges, comments on some kinds of object, grants on catalogs' columns and grants on the database. The report named none.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The replica's administrator had a schema `reports`. A user of the source made one of that name, owned the replica's after
 the promotion, and could drop and replace what was in it.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role that owns the replica's database, and so schema `public`, dropped a superuser's view that the promotion
 had just made, and put its own over `pg_authid` in its place. The promotion then made the superuser its owner.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role owned the schemas `a` and `b` on both sides, and could read `a.t` on the replica. It swapped their names there.
 After the promotion it could read `b.t`.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A requested resync failed, or the table was altered or truncated before it ended, or the key of a row with a TOASTed value changed. Then the source was lost. The promotion left the table out.
 

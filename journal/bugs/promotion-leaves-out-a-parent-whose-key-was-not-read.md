@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of an earlier round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of fixes before format 7; which of them was not recorded.
 
 **How it showed.** A table was created whose partition key had a user's function, collation or type, and the source was lost before the definitions were read again. The promoted database denied it
 and the tables above it with 42P01, and had their partitions as plain tables. A partition that was attached again with a bound of a composite type kept its old bound.

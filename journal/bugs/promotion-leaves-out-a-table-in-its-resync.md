@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** Every pass of `it/promise-check` that ends with `--source-lost` has one table in the middle of a resync. The promoted database lacked it.
 Its changes between its closing and the final LSN were lost, although the consistent LSN had passed them.

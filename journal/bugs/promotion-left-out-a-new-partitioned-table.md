@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A partitioned table was created, by itself or as a partition, and the source was lost before the definitions were read again. The promoted database denied it and the tables above it with 42P01.
 

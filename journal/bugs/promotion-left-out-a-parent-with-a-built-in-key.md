@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A table was partitioned by `lower(name)`, `date_trunc('month', at)`, an enum, or with a built-in collation or operator class, and the source was lost before the definitions were read again. The promoted database denied it and the tables above it with 42P01.
 So it did for a table to which one that had partitions was attached then.

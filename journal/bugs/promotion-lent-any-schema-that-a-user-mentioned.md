@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role put the literal `'vault.'` into a unique index of its own table. While the promotion built that index, the index's
 function called a `SECURITY DEFINER` function in schema `vault`, which the role may not use.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round. The review of the code and the promise check at its start found it too.
+**Found by.** Known at format 6. The review of the code and the promise check at that format found it too.
 
 **How it showed.** The source ran `REVOKE`, wrote a row, and was lost. The promoted database had the row and the grant.
 

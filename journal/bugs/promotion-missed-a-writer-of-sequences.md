@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A superuser kept taking values of a sequence on the stopped source, or inserting into an unlogged table. The
 promotion finished, so both databases were in use, and the promoted one would give the same values again.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The replica's administrator had a schema `reports` that nobody else could use, with a function that all may execute, as functions are by default. A user of the source made a schema of that name.
 After a promotion that user could call the function.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** The source is lost in the middle of a migration of some hundreds of tables. `promote` fails with "out of shared memory". Nothing is lost.
 

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** `promote --source-lost` left a table out, and retired the other copy of the shard, which had it whole.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A table was partitioned by `word COLLATE sorting.bytes`, and no column had that collation. The promotion said that the table cannot be partitioned on the replica.
 

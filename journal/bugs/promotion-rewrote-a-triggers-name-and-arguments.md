@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** From a source of PostgreSQL 18, a trigger on `UPDATE OF fee OR TRUNCATE`, where `fee` is generated, no longer fired when
 `fee` changed. And a name or an argument with the text `UPDATE OF fee ON` got a column's name spliced in, unescaped.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** A superuser's index called a superuser's function, whose body named an ordinary role's. The promotion ran that one as a superuser.
 

@@ -2,7 +2,7 @@
 
 Open. Security.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** A superuser's index calls a superuser's function, which puts the name of an ordinary role's together and executes that. The promotion runs it as a superuser, as `REINDEX` does on the source.
 Nor is a table found that a query in a string names, as for `ts_stat()`: the refresh of a superuser's view then runs an ordinary role's code in that table, or in a child. By the code, the same holds for a superuser's check or index

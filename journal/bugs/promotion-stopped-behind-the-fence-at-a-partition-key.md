@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** It took a partition key with its own operator class, or whose function takes a composite or calls an unqualified name; a
 column name that the replica's release reserves; or a table without columns behind a head.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A replica user's view over `pg_authid` got a superuser as its owner, so that user became one. A source user's view gave
 that user grants on a table of the replica's own. In the same way a promotion set the value of the replica's own sequence, handed over its

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** One of Tidemark's sessions on the site could not be terminated, as a head's is while it connects to a frozen copy. `promote` stood at "ending Tidemark's sessions", with no reason and no end.
 

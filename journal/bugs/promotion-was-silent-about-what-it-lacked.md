@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** Large objects, unlogged rows, extensions' rows, the database's settings, foreign servers and dictionaries were lost
 without a word. A trigger's state on one partition changed. From 18, a virtual column lost `NOT NULL`, and a trigger on `UPDATE OF` a stored

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After `SET quote_all_identifiers = on`, a join of two views of `tidemark_portions` with a `LIMIT`, or one in `fan_out()` with
 `NOT MATERIALIZED`, [returned rows that its `WHERE` excludes](join-with-a-limit-lost-its-conditions.md).

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** After the bookies had restarted with the new setting, capture could never fence the old ledgers. Adding a third bookie does the same by
 default.

@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Known before this round, as a limit in the documents.
+**Found by.** Known at format 6, as a limit in the documents.
 
 **How it showed.** A copy's processes were stopped while a transaction on the head was reading from it. New sessions were soon answered from the other copy.
 That one got neither rows nor an error until the copy woke, or the client gave up. No answer was wrong.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code and a reading of the documents, at the start of this round.
+**Found by.** The review of the code and a reading of the documents at format 6.
 
 **How it showed.** The reader keeps its locks on the head, so the next change of that table holds up every table, though the other copy is
 healthy.

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The role locked the type `secret_digit` with `pg_get_object_address`, and ran `DROP TYPE` in a second session. Each statement of Tidemark's that calls an installed function then waited behind that.
 

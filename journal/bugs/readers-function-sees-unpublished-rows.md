@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** A temporary function with a low `COST` in a `WHERE` was called for unpublished and replaced rows of a table that the reader may
 read.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A pool that gets there while Tidemark restarts leaves the workers without theirs. The site stands still, and the status
 blames a large transaction.

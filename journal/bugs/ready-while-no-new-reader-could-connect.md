@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The replica's database had `ALLOW_CONNECTIONS false`. A smart shutdown, which waits for Tidemark's sessions, turns new readers away too.
 

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** The review of the code and the promise check, at the start of this round.
+**Found by.** The review of the code and the promise check at format 6.
 
 **How it showed.** It happened if the head could not connect to a shard, if a shard's only copy had an old disk, or if the replica was frozen and the
 source idle.

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A session held an exclusive lock on one table's view, or on its storage on a shard. That table's readers hung, and `/readyz` gave 200.
 

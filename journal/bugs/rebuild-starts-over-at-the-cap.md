@@ -2,7 +2,7 @@
 
 Open. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** The source's snapshot waits twice for the transactions that are open. A transaction begins during the second wait, the queues then reach their cap,
 and it is still open when the snapshot is made. The rebuild starts over, and says to raise the cap. It does so too if capture is a whole cap behind the snapshot by then.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** One channel had applied a commit with a row of 6 MB, and the other had not. The data directory was removed, and the node started
 with a heap that is too small for that row. The replica stood still, and the status did not say why.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A `run` with another replicator's data directory was refused, but had rewritten `run.json`. `destroy` in that
 directory then dropped the other's slot, and left its own.

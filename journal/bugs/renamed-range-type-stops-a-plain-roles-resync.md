@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A range type was renamed on the source while Tidemark was down. Each attempt of the sync then failed with "must be owner of
 function", and readers were refused.

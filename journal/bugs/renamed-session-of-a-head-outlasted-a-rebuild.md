@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading. A reader had set `postgres_fdw.application_name`. Its idle session stayed on a copy that was being rebuilt, where it
 would get 42P01 for a view that was not yet made again.

@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** It raises 40001 for the whole stall. So does a large table after a `TRUNCATE`.
 

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** A post of the old gate that the network had held up was taken.
 

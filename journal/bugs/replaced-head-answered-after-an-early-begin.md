@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A client sent `BEGIN` to a head, which was then cut off together with a copy, and replaced. The client's first query,
 at any later time, was answered below the LSN that the new head had shown.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** The data directory had been lost and rebuilt. Later the only replica returned with an older image, and the node
 ended with code 2: "taken over by another Tidemark".

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A role with `REPLICATION` had connected with `replication=database` before the promotion. Afterwards its
 `INSERT` on the old source succeeded, without overriding anything.

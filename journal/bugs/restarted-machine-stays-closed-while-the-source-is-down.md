@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** `run` and the replica restart together, with intact disks. Readers get 40001 for as long as the source is down, or cannot be followed.
 With the source up, they get it until the replica has applied all that capture had read, which took 20 to 75 s on an overloaded machine.

@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** It happens after a restart of everything.
 

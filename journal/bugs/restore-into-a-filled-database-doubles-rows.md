@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Rows from a dump were restored into a replica that already had its tables. The restore reported that they exist, and went on. A
 table without a key then showed each row twice. A restore that failed to load a table and went on left it empty in the same way.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** The data directory was lost, the source was restored with its clock, and its new WAL had a commit that ended at the LSN of
 the replica's last. The replica followed, with rows that the source never had.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A single server or an only head was restored from `pg_dump`, or a `TEMPLATE` copy took its name, and the server was not
 restarted. Readers got the old state, and during `pg_restore` empty tables.

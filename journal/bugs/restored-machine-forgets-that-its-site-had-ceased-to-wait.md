@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A site that waits was set to `continue`, and showed a closed table. The data directory and the replica both returned to an image from before that, with
 the setting of its time, and the slot had not moved on. The replica then opened just before the closing, below what readers had seen.

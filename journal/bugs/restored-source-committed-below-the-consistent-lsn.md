@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The source was restored from an image that lacked only WAL without commits, and the data directory was lost.
 New commits were applied below the consistent LSN, and became visible channel by channel.

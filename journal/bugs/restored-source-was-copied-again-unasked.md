@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The source and the first replica were both restored, and the data directory was lost. Tidemark
 [asked for a full resync by itself](old-replica-and-empty-node-needed-an-operator.md), which also rebuilds the second site. That had the

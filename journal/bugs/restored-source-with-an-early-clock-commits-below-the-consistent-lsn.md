@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The data directory was lost, and the source was restored from an image that lacked only WAL without commits. A new commit
 below the consistent LSN had a time no later than the last that the replica knew. It was applied, and showed channel by channel. New commits below the snapshot of a

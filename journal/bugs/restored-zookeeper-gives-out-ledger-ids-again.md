@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A node's `coordination` directory was restored from an earlier copy, and its `queue` directory was not. The queues were replaced, and all went
 on. After the next crash, capture stopped for good: "The queue's last frame is not at the expected position".

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** `resume` ran while a restored server had the source's address. The right server came back, and replication went on while it still noted the pause as in force. By reading, a machine
 that then went back into the pause would have believed that note, and shown an LSN below one that readers had seen.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A promotion failed behind the fence, and the source was opened again and took commits. Then it was stopped
 again by hand, or was lost. The next `promote` finished, and reported that it had all rows.

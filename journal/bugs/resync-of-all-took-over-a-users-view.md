@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A user of the replica had a view with the name and columns of a source table. After `resync --all` it showed the table's
 rows, to whomever that user had granted it.

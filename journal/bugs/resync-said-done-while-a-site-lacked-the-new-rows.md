@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Found by reading, beside the same fault in `pause`. With a second site that was behind, `resync` said "Done",
 and that site's readers still got the old rows or 40001.

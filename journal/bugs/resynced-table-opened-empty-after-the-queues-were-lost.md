@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The queues were lost with the rows of a resync in them, and the slot had gone back in a restart of the source.
 The table opened with no rows, and the status was fine.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** `REVOKE SELECT ON pg_proc`, the same on an extension's view, and `REVOKE USAGE ON LANGUAGE` were neither made nor listed.
 With a plain role, a revocation on a built-in function counted as made though PostgreSQL had only warned.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The head had [closed a table for a reader that cannot be terminated](read-on-a-frozen-copy-stops-the-site.md). A `REVOKE` on that table
 succeeded, and the role could read it again once it opened.

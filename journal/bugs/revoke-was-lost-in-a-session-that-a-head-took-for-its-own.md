@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An administrator's script had the `application_name` "tidemark grants", or had set `session_replication_role = replica`. Its `REVOKE` on a head's placeholder succeeded,
 and so would have gone with the placeholder.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An administrator had begun a `REPEATABLE READ` transaction. The head then closed a table for a reader that cannot be terminated.
 A `REVOKE` on that table committed, and the role could read it again once it opened. In any transaction, the same happened on the placeholder

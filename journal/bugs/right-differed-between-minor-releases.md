@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Found by comparing releases: `right(t, -2147483648)` is the whole text on some, and empty on those that have corrected it. It
 counted as proven on all.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A job with an `EXCEPTION` block for each row was rolled back. With 30,000 rows the channels failed for ever with "at most 65,535 parameters", and with 100,000 the node ran out of memory.
 

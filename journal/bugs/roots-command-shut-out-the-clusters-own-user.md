@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** By reading. `promote` and `resync --all` run the machine's stopped nodes inside the command. Under root and without TLS, such a
 node refused the running nodes of the cluster's own user, and the command opened no link to them.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With a new data directory and a replica whose server was not up yet, `run` exited with 2, and nothing was
 replicated until somebody started it again.

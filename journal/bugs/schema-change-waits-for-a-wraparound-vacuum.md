@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** On a large table that takes hours.
 

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** A tester of this round's fixes.
+**Found by.** A tester of the fixes of format 7.
 
 **How it showed.** The main site returned to a snapshot of its disks, the source by archive recovery. The second site was away, and alone had a commit. The source wrote past that LSN, and the node was killed during its first check of the source.
 Later the second site was rebuilt, and the commit was gone.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Two operators, or a script for each site, ran `promote --source-lost --yes`. The second printed a warning and went on. Two databases took writes, and one's would have to be given up.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With a plain role on the replica, a superuser's `SECURITY DEFINER` function stayed that role's, and every caller got its
 rights.

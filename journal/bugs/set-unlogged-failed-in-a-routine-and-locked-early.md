@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** In a `SECURITY DEFINER` procedure of the table's owner, `SET UNLOGGED` failed with 55000 if the session's user was no member of that owner.
 In a query string of several statements, its table was locked from the first `ALTER TABLE` on. `SET EXPRESSION` takes the same way.

@@ -2,7 +2,7 @@
 
 Open. Harm to the source.
 
-**Found by.** Known before this round. The fuzzer met it in an old snapshot.
+**Found by.** Known at format 6. The fuzzer met it in an old snapshot.
 
 **How it showed.** They fail with Unicode escapes, after a routine that runs `RESET ALL` between two `ALTER TABLE` of one query string, or on a child that an old snapshot lacks. Among several statements in an SQL function, in one `EXECUTE`,
 or in a query string with a `ROLLBACK`, the table is locked from the first `ALTER TABLE` on.

@@ -2,7 +2,7 @@
 
 Fixed. Stall.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A member of `pg_write_all_data` set `read_limit` to 1, as a script that resets every sequence would. Capture stopped with
 "the source has lost WAL that Tidemark had already read". Nothing wrong was published.

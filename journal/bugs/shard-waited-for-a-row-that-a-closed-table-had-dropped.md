@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round, but not traced. The simulation showed it.
+**Found by.** Known at format 6, but not traced. The simulation showed it.
 
 **How it showed.** In the simulation (`RESTORES:2416`): a shard was rebuilt from the source during a resync, and the site stood still.
 The same could follow when a resync was lost with the queues, after one shard had opened its table.

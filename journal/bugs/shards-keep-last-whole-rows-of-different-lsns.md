@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** One shard rejected its part of an update, and the source was lost before the table was copied again. After the promotion, that shard's
 [last whole rows](a-resync-discarded-published-rows.md) were from before the update, and the other's from after it. Taken together they showed half of a transaction.

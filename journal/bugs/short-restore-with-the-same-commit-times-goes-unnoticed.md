@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The source was restored to an image that lacked only the last few seconds of WAL, or 64 kB if it was idle. Its new WAL had a commit that ended where the
 lost one did, and the clock gave it the same microsecond. The replica followed, with rows that the source no longer had.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code and the promise check, at the start of this round.
+**Found by.** The review of the code and the promise check at format 6.
 
 **How it showed.** A spare copy froze, and the next key update that kept a large value stopped every table until the copy was back.
 

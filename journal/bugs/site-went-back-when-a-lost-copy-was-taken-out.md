@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The active head and the copy that it read were lost, and the other copy was behind, so the spare head refused. The lost
 copy was taken out of the file. The spare head then opened at the LSN of the copy that was behind.

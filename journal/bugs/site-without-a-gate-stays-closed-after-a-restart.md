@@ -2,7 +2,7 @@
 
 Open. Stop.
 
-**Found by.** Known before this round. The promise check at its start found it too.
+**Found by.** Known at format 6. The promise check at that format found it too.
 
 **How it showed.** The same holds for a site with two heads. And if two ZooKeeper servers go down together, all three must return.
 

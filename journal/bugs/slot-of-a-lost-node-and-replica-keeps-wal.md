@@ -2,7 +2,7 @@
 
 Open. Harm to the source.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** The machine with `run` and the replica came back empty. Tidemark [started afresh](replica-and-node-that-returned-empty-waited-for-an-operator.md),
 and warned of the old slot, which stayed.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** With 64 MB of WAL a second from another database and a lag of 2 MB, the slot grew until the source invalidated it.
 

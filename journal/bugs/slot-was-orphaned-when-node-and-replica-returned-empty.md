@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** A machine with `run` and the replica came back empty. Tidemark started afresh with a second slot, and nothing
 mentioned the first, which kept the source's WAL for good. The same happened if only the replica was lost, during the first

@@ -2,7 +2,7 @@
 
 Open. Harm to the source.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** A `lock_timeout` under 0.3 s can expire behind a sync, and a smart shutdown waits up to a minute. [An index build
 waits too](index-build-waits-for-a-sync-that-is-reading.md). `pg_dump` of the source has Tidemark's event triggers, which only a superuser can restore.

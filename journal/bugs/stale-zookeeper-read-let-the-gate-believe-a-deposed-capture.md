@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** Found by reading. A ZooKeeper leader that wakes from a pause answers `sync` by itself. A gate could then read
 an old epoch of capture, and open a restored server too low; a rebuild could read an old catalog. With such reads planted, one in

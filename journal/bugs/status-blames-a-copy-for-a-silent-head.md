@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** It said "committing the consistent LSN is slow", and named the copy.
 

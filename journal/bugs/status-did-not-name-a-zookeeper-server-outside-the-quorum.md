@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** A node whose ZooKeeper server could not join, as with a failing disk, was shown as up and without a problem. The loss of one more
 server would have stopped the cluster.

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Known before this round. The review of the code and the promise check at its start found it too.
+**Found by.** Known at format 6. The review of the code and the promise check at that format found it too.
 
 **How it showed.** The table raised 40001, the status listed none, and `/readyz?lag=1min` was 200.
 

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** After [a move of the database](database-move-named-no-remedy.md), the status sometimes named `resync --all`, and sometimes said that
 "the source may be decoding a large transaction". The busier the machine, the more often it gave the false cause.

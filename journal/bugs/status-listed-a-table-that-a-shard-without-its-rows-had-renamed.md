@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The shard with all of a table's rows was stalled, and another had passed the table's rename. Readers got the table, and it was listed as `changed_ahead`.
 

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** One shard was stalled, and another had added a column. Readers went on getting the table, but it was listed with the cause
 `changed_ahead`, and `/readyz?lag=1h` gave 503.

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A check compared `pg_trigger` for a partition on the old source and in the promoted database, to see that the same triggers fire there. It found one more on the source.
 

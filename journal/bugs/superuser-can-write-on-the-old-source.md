@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A superuser connected to the old source after the promotion had stopped watching it, and said `BEGIN READ WRITE`. The commit succeeded, and was not in the promoted database.
 

@@ -2,7 +2,7 @@
 
 Open. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** It takes a replica role that is no superuser, and a superuser's session or a vacuum against wraparound. A change to the table's
 type waits too. So does any change on a shard, at a site that waits for closed tables, or behind a lock that was taken amid the source's transaction.

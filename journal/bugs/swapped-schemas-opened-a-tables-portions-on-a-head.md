@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role owned the schemas `a` and `b`, and could read `a.t` but not `b.t`. It swapped their names, and read the rows of `b.t`
 in `tidemark_portions`. No schema change was needed.

@@ -2,7 +2,7 @@
 
 Open. Stall.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** One copy rejected a row. The table raised 40001 at every site until its resync had ended. That is with `on-closed-table = "continue"`; a site that waits stands still for that time.
 

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A table was dropped, and [a placeholder kept its name](table-was-denied-before-its-drop-was-published.md): until the drop was
 published, or for as long as any user's view depended on it. The source got a new table of that name, and the server was filled again. Every role could

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The promise check at the start of this round.
+**Found by.** The promise check at format 6.
 
 **How it showed.** With no fault, a dropped or renamed table gave 42P01 at a consistent LSN at which it existed: for some 50 ms, or for as
 long as Tidemark was down if it died just then.

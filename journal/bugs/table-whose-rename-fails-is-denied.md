@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A user of the replica had a table `_tm_moving_OID`, the name that a view passed through when it was renamed. The source renamed the table
 with that OID. The replica closed it and published the commit, and readers got 42P01 under both names until the resync began.

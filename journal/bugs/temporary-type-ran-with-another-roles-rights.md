@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A user of a head made a temporary domain named `float8`, and called another role's `SECURITY DEFINER` function that
 reads a replicated table. The domain's check ran as that role. The same worked on a single server with `int8`, and after a promotion with a

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** With `to_tsvector('français', t)` and a configuration of the user's own, the look at the catalogs always found another basis than the trigger had reported.
 From reading, it then closed the table again whenever a resync began, without end. The replica refuses such a table in any case.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** With an index on the usual wrapper `SELECT lower(unaccent($1))`, `check` passed, and the initial sync failed and began
 again for ever.

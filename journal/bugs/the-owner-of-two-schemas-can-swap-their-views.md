@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role owned the replicated schemas `a` and `b` on the replica, and could read `a.t` but not `b.t`. It swapped the
 schemas' names. At the next `ALTER TABLE b.t`, the view that it may read was given the other table's rows.

@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** In `pg_restore`'s order, `REPLICA IDENTITY FULL` became `DEFAULT` at `ADD PRIMARY KEY`, and `destroy` undid a
 `USING INDEX`. The user's publication with a row filter then refused every `UPDATE` (42P10).

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** Two of three queue nodes returned empty, and the third was down when a frame was written. The source had released that WAL, so the
 replica stood still until `resync --all`.

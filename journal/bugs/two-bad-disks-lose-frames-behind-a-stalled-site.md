@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A site lagged by more WAL than [the source keeps for it](two-bad-disks-lose-acknowledged-frames.md). Two of three queue nodes then returned empty,
 and the third was down when the frames were written. The site stood still until `resync --all`, although the source still had the rows.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A site's only head was cut off together with a copy, and a second head was added to the file. After 3.3 s both answered,
 the first at its old LSN, for as long as the cut lasted.

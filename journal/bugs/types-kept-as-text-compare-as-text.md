@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** `ORDER BY` of a `regclass` column sorts by OID on the source, and by name on the replica. The same goes for a base type
 outside any extension, a table's row type, and a range with an operator class of its own. The values themselves are right, but a constant has to be

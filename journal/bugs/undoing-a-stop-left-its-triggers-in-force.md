@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** The source's database was read-only by default, and its writers said `BEGIN READ WRITE`. After a planned promotion, the statements that it had printed were run.
 Every write still raised 25006.

@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** On 17.4, a table that was published beside an open writer got none of its later changes. It stayed open, and the status was fine.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** While enums were created more often than a table with a type of one's own took to copy, the copy started again each time.
 

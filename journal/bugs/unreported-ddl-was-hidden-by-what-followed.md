@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Tidemark was stopped, or busy, during both commands. At the LSNs in between:
 - a table made by `EXPLAIN ANALYZE CREATE TABLE AS` and then altered gave 42P01, with all triggers on. So did any such table in a long backlog, if the source had no slot free;

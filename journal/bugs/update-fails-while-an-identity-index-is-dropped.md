@@ -2,7 +2,7 @@
 
 Fixed. Harm to the source.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** They failed for as long as that command took.
 

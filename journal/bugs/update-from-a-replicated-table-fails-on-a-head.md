@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** A reader's change of its own table failed with 40001 "Try again", or with 42703 if the replicated table was split.
 

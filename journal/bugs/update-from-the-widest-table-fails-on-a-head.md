@@ -2,7 +2,7 @@
 
 Open. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A reader's change of its own table fails with 42703, "column ctid does not exist".
 

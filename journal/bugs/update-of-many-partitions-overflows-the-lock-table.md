@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** An `UPDATE` of 2,200 partitions with five indexes each failed with "out of shared memory", again and again.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An ordinary role's function raised 40001 while its policy was made. The promotion stopped there at every attempt, and
 neither database took writes. So did 08006 and XX000, and 55P03 was tried again for ever.

@@ -2,7 +2,7 @@
 
 Open. Harm to the source.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** It fires for the installation and for Tidemark's own DDL. A statement can also wait for a locked publication.
 

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** The source created or renamed a table to a name that a user's table or view had on the replica. Readers got that object's rows.
 

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** An index had a composite key, which was null in one row and had only null fields in another: `verify` reported damage. A partial index
 cast a text that is a number only in the rows that it covers: `verify` failed.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With a BRIN index of the replica damaged by hand, a search finds nothing. `verify` names the index as not read, and exits with 0. The same goes for
 an index with a function or operator class that is not built in, for one that the planner passes over, for a wrong entry of a row that a GIN, GiST or SP-GiST index does have, and for

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Shards other than the first had no open transaction of its head session until a table was read from them. By then one could have
 collected the rows of that LSN, and would refuse.

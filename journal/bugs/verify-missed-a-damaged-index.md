@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With an index on the replica damaged by hand, a look-up found nothing, and `verify` said "No difference".
 

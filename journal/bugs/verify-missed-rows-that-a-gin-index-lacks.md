@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With such an index damaged by hand, a search found nothing, and `verify` said "No difference". It said the same of every index that it had not read,
 as of one that the planner passes over for another.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** While `verify` was at work, a table's name on the replica was given to another role's view, as a schema's owner can do. `verify`
 read that view, and ran its function with Tidemark's rights.

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** "Out of shared memory" stopped every table until the server was reconfigured.
 

@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** With a saved row removed by hand, all tables waited for good. [Two ways to lose one](shard-waited-for-a-row-that-a-closed-table-had-dropped.md)
 had been fixed.

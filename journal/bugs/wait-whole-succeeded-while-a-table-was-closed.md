@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** With `--replica` and an ordinary role, `wait --whole` succeeded, and the next read got 40001.
 

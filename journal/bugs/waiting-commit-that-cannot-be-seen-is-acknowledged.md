@@ -2,7 +2,7 @@
 
 Fixed. Lost data.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** A commit waited for a synchronous standby that was gone, and `synchronous_standby_names` became `'*'`. The source acknowledged the commit, which no standby had.
 It took `track_activities = off`, an installer without `pg_read_all_stats`, or a source that refused the watch its session.

@@ -2,7 +2,7 @@
 
 Fixed. Status.
 
-**Found by.** Known before this round.
+**Found by.** Known at format 6.
 
 **How it showed.** They gave 42883.
 

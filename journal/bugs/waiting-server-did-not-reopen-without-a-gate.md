@@ -2,7 +2,7 @@
 
 Fixed. Stop.
 
-**Found by.** The review of the code at the start of this round.
+**Found by.** The review of the code at format 6.
 
 **How it showed.** The gate was lost while the server had applied more than it showed. After a restart the server stayed closed,
 though it was intact and its apply node had seen it serve.

@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** Known before this round. The review of the code at its start found it too.
+**Found by.** Known at format 6. The review of the code at that format found it too.
 
 **How it showed.** A spare head, a spare copy or an old disk had closed a table that the serving one had not, and opened just
 before that closing. The same happened to an old disk if the site was set to wait while a table was closed.

@@ -2,7 +2,7 @@
 
 Fixed. Security.
 
-**Found by.** Developers or testers of this round's fixes; which of them was not recorded.
+**Found by.** Developers or testers of the fixes of format 7; which of them was not recorded.
 
 **How it showed.** Another user listened on the port of a ZooKeeper server that was not running, and a node asked it for a session. With the
 libraries' protocols, such a process could be given the cluster's state, or frames.
