@@ -12,7 +12,7 @@ So both have to exist, and the 119,000 lines of `node` should not ask everywhere
 | | Outcome |
 |---|---|
 | A bookkeeping of its own for real tables | Not built. The checks of identity and history, the status, trimming, `wait` and quarantine read some twenty tables. Each would have needed a second version |
-| Split `install.sql` into a common part and one for each layout | Not done yet. The functions that follow definitions call those of cut-offs, placeholders and former views, and the upgrade compares that script statement by statement. A split would have changed what formats 5 to 7 are upgraded by |
+| Split `install.sql` into a common part and one for each layout | Not done then ([but see below](#the-layouts-as-siblings-in-the-tree)). The functions that follow definitions call those of cut-offs, placeholders and former views, and the upgrade compares that script statement by statement. A split would have changed what formats 5 to 7 are upgraded by |
 | **Install the whole script, and the layout's own on top** | Chosen. A site of real tables has some empty tables and unused functions. It replaces two functions (`find_cutoff`, `pin`) and drops one trigger |
 
 The last made real tables cheap to add. The first run of the initial sync worked, and grants, views, routines, roles and types were carried with no change to their SQL:
@@ -47,6 +47,21 @@ The key is sent as column numbers, since `pg_get_partkeydef()` locks the table.
 ## The initial sync starts over
 
 A resumed sync finds changed rows by a tag in `_tm_from`, and a real table has no such column. Keeping each row's place beside it would take a table as long as the data. An interrupted sync copied all again, until [pieces were found by their transactions](commands-on-real-tables.md#a-sync-that-resumes).
+
+## The layouts as siblings in the tree
+
+Real tables were added beside packages that had been written for row versions. They imported 18 classes from four of those, and through them the views.
+
+| | Outcome |
+|---|---|
+| Move whole packages under `versions` | Not possible. `ddl`, `layout` and `view` each held classes of both kinds |
+| Install on a site of real tables only what it uses | Not built. The shared SQL still calls functions of views, and the sweep reads their tables. It would change what is stored, for no gain to users |
+| **Move class by class, and split the scripts, but install them all** | Chosen. A few small cuts untangled the shared classes. `ImportRulesTest` holds the boundary |
+
+`pg_dump --schema-only` of a freshly installed copy (13,482 lines) and head (11,118) was the same before and after. The order of the statements differs, so the record of format 8 was sorted anew.
+
+**Still shared, though mostly for row versions:** the collector, which sweeps on real tables too; `FormerState` and `LastWholeRows`, which that sweep asks; the gate's connections to heads, and their part of the controller;
+and much of the rewinding and converting in a promotion. Separating those would change behaviour, and not only names.
 
 ## Wrong guesses
 
