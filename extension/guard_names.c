@@ -1,6 +1,6 @@
 /*
  * guard_names.c
- *	  Keeps a database that may be behind from denying a name that the source has.
+ *	  Keeps a database that may be behind from denying a name or a grant that the source has.
  *
  * While a site is filled, or after its server has returned with an old disk, a query fails when it
  * is parsed, before any other guard hears of it. No client tries again after "does not exist".
@@ -32,6 +32,15 @@ denies_a_name(const ErrorData *error)
 									  error->sqlerrcode == ERRCODE_UNDEFINED_OBJECT);
 }
 
+/* The guards' own refusals have the same SQLSTATE, and hold whatever is yet to come. */
+static bool
+denies_a_grant(const ErrorData *error)
+{
+	return error->elevel == ERROR && error->funcname != NULL &&
+		   strcmp(error->funcname, "aclcheck_error") == 0 &&
+		   error->sqlerrcode == ERRCODE_INSUFFICIENT_PRIVILEGE;
+}
+
 /* The transaction has not been aborted yet, and these errors come with no low-level lock held. */
 static bool
 may_be_behind(void)
@@ -51,7 +60,7 @@ misses_a_parents_column(const ErrorData *error)
 static void
 emit_error(ErrorData *error)
 {
-	if (denies_a_name(error) && may_be_behind())
+	if ((denies_a_name(error) || denies_a_grant(error)) && may_be_behind())
 	{
 		error->sqlerrcode = ERRCODE_T_R_SERIALIZATION_FAILURE;
 		error->detail = psprintf("For now, %s.", error->message);

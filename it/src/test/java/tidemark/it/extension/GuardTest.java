@@ -109,17 +109,20 @@ class GuardTest {
     try (Client leader = serving(database);
         Client superuser = Client.superuser(database);
         Client reader = Client.owner(database)) {
-      leader.run("SELECT tidemark_data.unvouch()");
+      leader.run("CREATE SCHEMA ungranted; SELECT tidemark_data.unvouch()");
       denials.forEach(
           (query, state) -> {
             assertThat(refused(RETRY, () -> reader.run(query)).getMessage()).contains("not exist");
             refused(state, () -> superuser.run(query));
           });
+      assertThat(refused(RETRY, () -> reader.run("TABLE ungranted.later")).getMessage())
+          .contains("permission denied");
       refused(RETRY, () -> reader.run("SELECT most_common_vals::text FROM pg_stats"));
       refused(RETRY, () -> reader.run("SELECT most_common_vals FROM pg_stats_ext"));
 
       leader.run("SELECT tidemark_data.vouch()");
       denials.forEach((query, state) -> refused(state, () -> reader.run(query)));
+      refused("42501", () -> reader.run("TABLE ungranted.later"));
       reader.run("SELECT most_common_vals::text FROM pg_stats");
 
       leader.run("SELECT tidemark_data.unvouch(); DROP ACCESS METHOD tidemark CASCADE");

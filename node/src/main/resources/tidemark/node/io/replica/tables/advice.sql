@@ -7,6 +7,9 @@ FROM (
       current_setting('max_worker_processes')),
     'For a busy source, run: ALTER SYSTEM SET max_worker_processes = 40; and restart the server.'),
   (NOT current_setting('autovacuum')::bool, 'the replica has autovacuum turned off',
-    'Nothing else vacuums or analyzes real tables.', 'Run: ALTER SYSTEM RESET autovacuum; SELECT pg_reload_conf();')
+    'Nothing else vacuums or analyzes real tables.', 'Run: ALTER SYSTEM RESET autovacuum; SELECT pg_reload_conf();'),
+  (current_setting('log_min_messages') IN ('log', 'fatal', 'panic'), 'the replica does not log errors',
+    'While it is filled or behind, readers are then told that a table does not exist, and not to try again.',
+    'Run: ALTER SYSTEM RESET log_min_messages; SELECT pg_reload_conf();')
 ) checks(failed, message, detail, hint)
 WHERE failed
