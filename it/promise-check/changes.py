@@ -3,7 +3,7 @@ import time
 
 # Tables that may be compacted are known by their OIDs. The journal only grows, so it has to keep its file too.
 STORAGE = "select array(select case when relname ~ 'journal' then relfilenode else oid end from pg_class " \
-    "where relkind = 'r' and relname ~ '^current_(holds|journal|bulk)_' order by 1)"
+    "where relkind = 'r' and relname ~ '^current_(holds|journal|bulk)_|^(holds|journal|bulk)$' order by 1)"
 
 
 class Changes:

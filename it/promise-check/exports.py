@@ -20,6 +20,7 @@ def export(layout: Layout, notes: Recorder, tidemark: Callable[..., dict[str, An
     port = next(ports)
     script = layout.box / f"export-{port}.sql"
     excluded = ["bank.closable"] * (not last)  # It is closed at one cut-off in eight.
+    excluded += ["ledger.*"] * layout.is_bank  # Restoring it would take minutes.
     result = tidemark("export", "--json", "--site", site, "--file", str(script), *(["--as-of", cutoff] if cutoff else []),
                       *(f"--exclude={table}" for table in excluded))
     mode = script.stat().st_mode & 0o777 if script.exists() else None

@@ -33,7 +33,7 @@ class Operations:
     furnished = None  # The server that has a user's own objects.
 
     def serving(self):
-        return self.resolve(["@head" if self.layout.clustered else "replica"])[0]
+        return self.resolve(["@head" if self.layout.sharded else "replica"])[0]
 
     def answer(self, name, text):
         """One value, or the SQLSTATE."""

@@ -32,7 +32,7 @@ TESTED = {
 
 def judged(folder):
     layout = Layout(folder)
-    judge = Judge(layout, load(layout.record)).run()
+    judge = Judge(layout, load(layout)).run()
     name = f"`{Path(layout.timetable).name}`" if layout.timetable else f"seed {layout.seed}"
     name += ", plain roles" * (layout.roles_of_tidemark == "plain")
     return {"name": f"{layout.kind} | {name}", "folder": layout.out.name, "pressure": judge.figures["processor pressure"].split()[0],

@@ -60,6 +60,8 @@ class Users:
 
     def close_books(self) -> None:
         """Creates a cut-off, which Reader.cutoffs then reads for the rest of the pass."""
+        if self.layout.real_tables and not self.layout.sharded:  # No site keeps cut-offs.
+            return
         name = f"closed at {time.time():.3f}"
         with contextlib.closing(Connection(self.layout.uri("source"), 60)) as source:
             try:
@@ -75,8 +77,8 @@ class Users:
 
     def export(self, last: bool = False) -> None:
         """Each site at the latest cut-off, or at the end as it is now."""
-        for thread in [self.in_background(exports.export, self.layout, self.notes, self.tidemark, site, None if last else self.last_cutoff, last)
-                       for site in self.sites()]:
+        cutoffs = {site: None if last or self.layout.readable[site][0] in self.layout.real_tables else self.last_cutoff for site in self.sites()}
+        for thread in [self.in_background(exports.export, self.layout, self.notes, self.tidemark, site, cutoff, last) for site, cutoff in cutoffs.items()]:
             thread.join()
 
     def connect_and_wait(self) -> None:
