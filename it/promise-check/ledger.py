@@ -1,7 +1,7 @@
 """The bank's load: transfers of five row changes each, at a rate at which the source could not compute a digest for each.
 
-A stream is one connection. It makes its transfers in the order of a script that follows from a seed, so the streams' counts say what every
-table has to hold. Each commit that returns goes into the record, with an LSN from before it and the time of its return.
+A stream is one connection. It makes its transfers five to a call, in the order of a script that follows from a seed, so the streams' counts
+say what every table has to hold. Each commit that returns goes into the record, with an LSN from before it and the time of its return.
 """
 import itertools
 import math
@@ -18,22 +18,32 @@ import psycopg2
 from common import Connection, Recorder, SqlError, parse_lsn
 from layout import Layout
 
-GROUPS, STREAMS_IN_GROUP = 16, 16  # A group has a table of accounts, one of holds, and a partition of the postings.
+GROUPS, STREAMS_IN_GROUP = 16, 8  # A group has a table of accounts, one of holds, and a partition of the postings.
+ALTERED_GROUPS = 4
 STREAMS = GROUPS * STREAMS_IN_GROUP
 ACCOUNTS, HOLDS = 500, 20  # Of each stream.
 SLICE = 10**9  # The keys of stream s lie above s * SLICE.
 PERIOD = 100_003
-CHANGES_IN_TRANSFER = 5
+CHANGES_IN_TRANSFER, TRANSFERS_IN_CALL = 5, 5
 
 COUNTS = f"""array(select coalesce((select max(id) from ledger.postings where id > s * {SLICE} and id < (s + 1) * {SLICE}) % {SLICE}, 0)
                    from generate_series(0::bigint, {STREAMS - 1}) s)"""
-TRANSFER = """
-    prepare transfer(bigint, bigint, bigint, bigint) as
-    with accounts as (update ledger.accounts_{0} set v = v + case id when $2 then $4 else -$4 end where id in ($2, $3)),
-         posting as (insert into ledger.postings_{0} (id, v, debit, credit) values ($1, $4, $3, $2)),
-         hold as (insert into ledger.holds_{0} (id, v) values ($1, $4)),
-         released as (delete from ledger.holds_{0} where id = $1 - {1})
-    select pg_current_wal_insert_lsn()"""
+# Only the last commit of a call waits, for its own WAL and so for that of the others. Each gives an LSN from before it.
+TRANSFERS = """
+    create procedure ledger.transfer_{0}(key bigint, credits bigint[], debits bigint[], amounts bigint[], inout lsns pg_lsn[] = '{{}}')
+    language plpgsql as $$ begin
+      for i in 1..cardinality(amounts) loop
+        update ledger.accounts_{0} set v = v + case id when credits[i] then amounts[i] else -amounts[i] end where id in (credits[i], debits[i]);
+        insert into ledger.postings_{0} (id, v, debit, credit) values (key + i, amounts[i], debits[i], credits[i]);
+        insert into ledger.holds_{0} (id, v) values (key + i, amounts[i]);
+        delete from ledger.holds_{0} where id = key + i - {1};
+        lsns[i] := pg_current_wal_insert_lsn();
+        if i < cardinality(amounts) then
+          set local synchronous_commit = off;
+        end if;
+        commit;
+      end loop;
+    end $$"""
 
 
 def streams_of(group: int) -> range:
@@ -50,7 +60,8 @@ def schema() -> str:
             f"create table ledger.holds_{group} (id bigint primary key, v bigint not null, at timestamptz default now())",
             f"create table ledger.accounts_{group} (id bigint primary key, v bigint not null, owner text) with (fillfactor = 80)",
             f"insert into ledger.accounts_{group} select s * {SLICE} + a, 0, 'owner ' || a "
-            f"from generate_series({streams.start}::bigint, {streams.stop - 1}) s, generate_series(1, {ACCOUNTS}) a"]
+            f"from generate_series({streams.start}::bigint, {streams.stop - 1}) s, generate_series(1, {ACCOUNTS}) a",
+            TRANSFERS.format(group, HOLDS)]
     return "; ".join(statements)
 
 
@@ -114,19 +125,19 @@ class Stream:
 
     def write(self, cursor: Any) -> None:
         """The advisory lock waits for this stream's previous session to end."""
-        base, pause = self.number * SLICE, STREAMS / self.layout.ledger
+        base, pause = self.number * SLICE, STREAMS * TRANSFERS_IN_CALL / self.layout.ledger
         cursor.execute(f"select pg_advisory_lock({1000 + self.number}); set enable_seqscan = off; set plan_cache_mode = force_generic_plan")
-        cursor.execute(TRANSFER.format(self.number // STREAMS_IN_GROUP, HOLDS))
         cursor.execute(f"select coalesce(max(id) - {base}, 0) from ledger.postings where id > {base} and id < {base + SLICE}")
         count, known = cursor.fetchone()[0], len(self.commits) // 2
-        assert known <= count <= known + 1, f"the source has {count} transfers of stream {self.number}, of which {known} had returned"
+        assert known <= count <= known + TRANSFERS_IN_CALL, f"the source has {count} transfers of stream {self.number}, of which {known} had returned"
         self.commits.extend([math.nan, math.nan] * (count - known))
         due = time.time() + random.uniform(0, pause)
-        for n in itertools.count(count + 1):
-            credit, debit, amount = self.script.transfer(self.number, n)
-            cursor.execute(f"execute transfer({base + n}, {base + credit}, {base + debit}, {amount})")
+        for done in itertools.count(count, TRANSFERS_IN_CALL):
+            credits, debits, amounts = zip(*(self.script.transfer(self.number, done + 1 + i) for i in range(TRANSFERS_IN_CALL)))
+            arrays = ([base + account for account in credits], [base + account for account in debits], amounts)
+            cursor.execute(f"call ledger.transfer_{self.number // STREAMS_IN_GROUP}({base + done}, " + ", ".join(f"'{{{','.join(map(str, each))}}}'" for each in arrays) + ")")
             now = time.time()
-            self.commits.extend((parse_lsn(cursor.fetchone()[0]), now))
+            self.commits.extend([number for lsn in cursor.fetchone()[0].strip("{}").split(",") for number in (parse_lsn(lsn), now)])
             due = max(due + pause, now - 1)  # It makes up for one second at most.
             if due > now:
                 time.sleep(due - now)
@@ -141,7 +152,7 @@ class Stream:
 def migrate(layout: Layout, recorder: Recorder) -> None:
     """Adds and drops a column of a busy table."""
     source = Connection(layout.uri("source"), 240, "check writer")
-    for group in itertools.cycle(range(GROUPS)):
+    for group in itertools.cycle(range(ALTERED_GROUPS)):
         table = f"ledger.{random.choice(['accounts', 'holds'])}_{group}"
         for change in ("add if not exists memo text default 'none'", "drop if exists memo"):
             time.sleep(3)
@@ -202,7 +213,9 @@ class LedgerReader:
         return self.read("postings", [("postings", group), ("holds", group)])
 
     def report(self) -> bool:
-        return self.read("report", [(kind, group) for group in random.sample(range(GROUPS), 6) for kind in ("accounts", "holds")], pause=0.5)
+        """Keeps off the tables whose shape changes, since each schema change would wait for it and then end it."""
+        groups = random.sample(range(ALTERED_GROUPS, GROUPS), 6)
+        return self.read("report", [(kind, group) for group in groups for kind in ("accounts", "holds")], pause=0.5)
 
     def everything(self, **notes: str) -> bool:
         return self.read("whole ledger", [(kind, group) for group in range(GROUPS) for kind in ("accounts", "holds", "postings")], None, **notes)
