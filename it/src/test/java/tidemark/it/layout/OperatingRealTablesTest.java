@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Problem;
 import tidemark.it.fixture.RealTables;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
@@ -30,6 +31,8 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.SiteLayouts;
 import tidemark.node.base.config.Layout;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.tables.TablesLayout;
 
 /** How a site of real tables is filled, lost, filled again and replaced. */
 class OperatingRealTablesTest {
@@ -188,6 +191,18 @@ class OperatingRealTablesTest {
     List<String> command = new ArrayList<>(List.of(Tools.require(tool).toString()));
     command.addAll(List.of(arguments));
     finish(ChildProcess.start(scratch, tool, command), 0);
+  }
+
+  @SideBySide
+  @Test
+  void aServerThatLogsNoErrorsGetsAWarning() throws SQLException {
+    try (Connection connection = Servers.newDatabase().connect()) {
+      Session session = new Session(connection);
+      String warning = "the replica does not log errors";
+      assertThat(new TablesLayout().advice(session)).map(Problem::message).doesNotContain(warning);
+      session.execute("SET log_min_messages = log");
+      assertThat(new TablesLayout().advice(session)).map(Problem::message).contains(warning);
+    }
   }
 
   @SideBySide
