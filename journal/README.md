@@ -339,6 +339,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [goals-of-format-6](goals-of-format-6.md) | Which goals that release met |
 | [noticed-in-growth](noticed-in-growth.md) | What the work on growth noticed, and did not trace |
 | [first-release](first-release.md) | What the fixes before the first release changed and cost |
+| [figures-of-row-versions](figures-of-row-versions.md) | Lag, drain and the batch beside a standby, before real tables |
 | [early-figures](early-figures.md) | All measurements from before the first release |
 | [fault-costs](fault-costs.md) | What each fault cost before the first release |
 | [baseline](baseline.md) | The first complete version's figures, against which later ones are compared |

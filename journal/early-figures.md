@@ -286,7 +286,7 @@ cd journal/experiments/early-figures
 ```
 
 ## Both decoders, before the physical one was the default
-As in [performance.md](../docs/performance.md), but with shorter backlogs, and 26 s of `core`. The old code, which is the first release with its bugs fixed, ran in turn with `4a7ed259`. A drain includes capture's start. The replica's cores include the checker's reads.
+As in [the later figures](figures-of-row-versions.md), but with shorter backlogs, and 26 s of `core`. The old code, which is the first release with its bugs fixed, ran in turn with `4a7ed259`. A drain includes capture's start. The replica's cores include the checker's reads.
 
 Each cell lists the three runs in order, with the worst in bold where they differ.
 

@@ -46,7 +46,7 @@ What was met, missed and not attempted at `c97154d8`. Its claims on lost rows an
 `./run-tests NAME` builds and runs single tests, `mvn test` tries a few seeds, and only `mvn verify` does the full search. **The quick loop has no figure from a quiet machine,** so its goal is not shown to be met.
 
 ## Speed
-[Performance](../docs/performance.md) has the repeated runs beside a standby. Any other figure below is **one run,** on a quiet machine unless marked † for a busy one.
+[Another entry](figures-of-row-versions.md) has the repeated runs beside a standby. Any other figure below is **one run,** on a quiet machine unless marked † for a busy one.
 
 ### Capture
 | Goal | State |

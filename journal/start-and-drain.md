@@ -6,7 +6,7 @@ and apply's JVM was [paused for 31%](draining.md) of the rest.
 
 **The roofline.** With a start of 2.5 s, the replica has to take 1.1 million rows a second from its first batch on. Plain tables, with no undo, [took 1.37 million](replica-layout.md).
 
-Figures are **single runs** on a quiet machine with 32 cores, unless they say otherwise. [`watch.py`](experiments/draining/watch.py) took those of the drains. [Performance](../docs/performance.md) has the repeated runs.
+Figures are **single runs** on a quiet machine with 32 cores, unless they say otherwise. [`watch.py`](experiments/draining/watch.py) took those of the drains. [Another entry](figures-of-row-versions.md) has the repeated runs.
 
 ## The start
 We sampled every thread's stack through a restart of capture, and expected a timer or two. There is none. It is a chain of some sixty steps, each of which runs its code for the first time.

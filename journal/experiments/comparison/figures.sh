@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# figures.sh PART...: one run of each named part of docs/performance.md, with the checkout in the current directory.
+# figures.sh PART...: one run of each named part of the figures for row versions, with the checkout in the current directory.
 # "release" and "baseline" are for checkouts of those commits. The baseline needs ../baseline-load.patch.
 run() { "$(dirname "$0")/run.py" "$part" --source postgres "$@"; }
 apart() { run --source-network namespace "$@"; }

@@ -56,6 +56,8 @@ def where(found: Report) -> str:
 
 def describe(result: Report) -> str:
     parts = [f"bad {result['violations']}/{result['reads_checked']} ref {result['reads_refused']}"]
+    if result["violations"]:
+        parts.append(str(result["violation_details"])[:150])
     if result.get("lag"):
         parts.append(lag(result["lag"]))
     parts += [f"{name} {drain(result[name])}" for name in ("drain", "queued") if result.get(name)]
@@ -64,7 +66,7 @@ def describe(result: Report) -> str:
 
 
 def main(label: str, options: list[str]) -> None:
-    bench = subprocess.run(["timeout", os.environ.get("LIMIT", "600"), "./tidemark", "bench", "--json", *options],
+    bench = subprocess.run(["timeout", "--kill-after=20", os.environ.get("LIMIT", "600"), "./tidemark", "bench", "--json", *options],
                            capture_output=True, text=True)
     last = bench.stdout.rstrip().rpartition("\n")[2]
     if not last.startswith("{"):
@@ -76,6 +78,8 @@ def main(label: str, options: list[str]) -> None:
         if name == "tidemark":
             for phase, found in result.get("where", {}).items():
                 print(f" {phase}:", where(found))
+        elif result.get("where"):
+            print(" stolen:", *(f"{found['machine']['stolen']:.1f}" for found in result["where"].values()))
         if os.environ.get("TIMELINE") and name == "tidemark" and result.get("lag"):
             print(*(round(second["max_ms"]) for second in result["lag"]["timeline"]))
 
