@@ -19,7 +19,7 @@ EVENT = re.compile(r"(\d+) +([\d.]+): +raw_syscalls:sys_(enter|exit): NR (\d+)(?
 
 def record(pid: str) -> str:
     threads = [task.name for task in Path(f"/proc/{pid}/task").iterdir()
-               if re.search(r"^(pg_receivewal|keeper-0|keeper: syncing)$", (task / "comm").read_text().strip())]
+               if re.search(r"^(pg_receivewal|keeper-[01]|keeper: syncing)$", (task / "comm").read_text().strip())]
     with tempfile.NamedTemporaryFile() as data:
         subprocess.run(["perf", "record", "-q", "-o", data.name, "-e", "raw_syscalls:*", "-t", ",".join(threads), "sleep", str(SECONDS)], check=True)
         return subprocess.check_output(["perf", "script", "-i", data.name, "-F", "tid,time,event,trace"], text=True, stderr=subprocess.DEVNULL)

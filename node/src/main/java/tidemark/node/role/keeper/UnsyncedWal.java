@@ -1,6 +1,7 @@
 package tidemark.node.role.keeper;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import tidemark.node.io.keeper.WalFiles;
 
 /** Two buffers: one thread fills one while another syncs the other. */
@@ -11,6 +12,7 @@ final class UnsyncedWal {
   private ByteBuffer filling = ByteBuffer.allocate(WalFiles.LARGEST_ENTRY_BYTES);
   private ByteBuffer syncing = ByteBuffer.allocate(WalFiles.LARGEST_ENTRY_BYTES);
   private long lsn;
+  private boolean isClaimed;
 
   /** The first WAL that is added begins at this LSN. */
   UnsyncedWal(long lsn) {
@@ -24,19 +26,30 @@ final class UnsyncedWal {
       wait();
     }
     filling.put(bytes, offset, length);
-    notifyAll();
   }
 
-  /** Waits for WAL. */
-  synchronized Entry take() throws InterruptedException {
-    while (filling.position() == WalFiles.HEADER_BYTES) {
-      wait();
+  /** True if there is WAL that nobody syncs. The caller then has to take all that comes. */
+  synchronized boolean claim() {
+    boolean isDue = !isClaimed && !isEmpty();
+    isClaimed |= isDue;
+    return isDue;
+  }
+
+  private boolean isEmpty() {
+    return filling.position() == WalFiles.HEADER_BYTES;
+  }
+
+  /** Empty if there is nothing more, which ends the claim. */
+  synchronized Optional<Entry> take() {
+    if (isEmpty()) {
+      isClaimed = false;
+      return Optional.empty();
     }
     Entry entry = new Entry(lsn, filling.flip());
     filling = syncing.clear().position(WalFiles.HEADER_BYTES);
     syncing = entry.bytes();
     lsn += syncing.limit() - WalFiles.HEADER_BYTES;
     notifyAll();
-    return entry;
+    return Optional.of(entry);
   }
 }

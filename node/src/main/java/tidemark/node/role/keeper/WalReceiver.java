@@ -17,9 +17,9 @@ import tidemark.core.keeper.WalHistory;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
-import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 import tidemark.node.io.keeper.KeeperDisk;
 import tidemark.node.io.keeper.KeeperSession;
 import tidemark.node.io.keeper.WalTap;
@@ -95,7 +95,7 @@ final class WalReceiver {
   }
 
   /** Returns when another connection should follow at once. */
-  private void receive(Scope scope) throws SQLException, IOException, InterruptedException {
+  private void receive(Scope scope) throws Exception {
     isConfirming = false;
     connection = scope;
     if (disk.ask(Keeper::isFenced)) {
@@ -125,9 +125,13 @@ final class WalReceiver {
       throw refusal(refuse);
     }
     Lsn from = start instanceof Keeper.GoOn goOn ? goOn.from() : ((Keeper.StartOver) start).from();
+    PhysicalWalStream wal = new PhysicalWalStream(session, login.takesSql());
+    noteRemoval(started, () -> stream(scope, wal, found.history(), from, started));
+  }
+
+  private void noteRemoval(String started, Task streaming) throws Exception {
     try {
-      stream(
-          scope, new PhysicalWalStream(session, login.takesSql()), found.history(), from, started);
+      streaming.run();
     } catch (SQLException e) {
       if (WAL_REMOVED.equals(e.getSQLState())) {
         disk.found(started, Keeper.Finding.REMOVED);
@@ -255,52 +259,30 @@ final class WalReceiver {
     long until = history.endOf(timeline).bits();
     wal.startKeeping(name, begin, timeline.number());
     UnsyncedWal unsynced = new UnsyncedWal(kept);
-    boolean isCompared = false;
-    Optional<WalTap.Inflow> inflow = Optional.empty();
-    for (long at = begin.bits(); at < until; ) {
-      if (!isCompared && at >= kept) {
-        isCompared = true;
-        problem = "";
-        disk.follow(started);
-        inflow = Optional.of(scope.own(tap.follow(started, disk.wal(), at)));
-        LOG.info("keeper {} streams the WAL from {}", name, new Lsn(kept));
-        scope.spawn("keeper: syncing", () -> keepSyncing(wal, unsynced));
-      }
+    long at = begin.bits();
+    while (at < kept) {
       Optional<PhysicalWalStream.Piece> next = wal.next();
       if (next.isPresent()) {
         PhysicalWalStream.Piece piece = next.get();
         int length = (int) (Math.min(piece.end(), until) - at);
-        int known = (int) Math.max(0, Math.min(length, kept - at));
-        int offset = known == 0 ? 0 : (int) (at - from.bits());
+        int known = (int) Math.min(length, kept - at);
+        int offset = (int) (at - from.bits());
         if (!Arrays.equals(
             piece.bytes(), piece.from(), piece.from() + known, overlap, offset, offset + known)) {
           disk.found(started, Keeper.Finding.DIFFERS);
           return;
         }
         unsynced.add(piece.bytes(), piece.from() + known, length - known);
-        inflow.ifPresent(it -> it.add(piece.lsn(), piece.bytes(), piece.from(), length));
         at += length;
       }
     }
-    if (!isCompared) {
-      scope.spawn("keeper: syncing", () -> keepSyncing(wal, unsynced));
-    }
-    while (disk.wal().end().bits() < until) {
-      Thread.sleep(1);
-    }
-  }
-
-  /** On a thread of its own, so that all that arrives during one sync shares the next. */
-  private void keepSyncing(PhysicalWalStream wal, UnsyncedWal unsynced)
-      throws IOException, SQLException, InterruptedException {
-    for (Lsn synced = disk.confirmable(); ; ) {
-      if (!synced.equals(Lsn.ZERO)) {
-        wal.confirm(synced);
-        isConfirming = true;
-      }
-      UnsyncedWal.Entry entry = unsynced.take();
-      InjectionPoints.reach("keeper-before-sync");
-      synced = disk.append(entry.lsn(), entry.bytes());
-    }
+    problem = "";
+    disk.follow(started);
+    WalTap.Inflow inflow = scope.own(tap.follow(started, disk.wal(), at));
+    LOG.info("keeper {} streams the WAL from {}", name, new Lsn(kept));
+    WalPump pump = new WalPump(wal, at, unsynced, inflow, disk, () -> isConfirming = true);
+    pump.confirm(disk.confirmable());
+    scope.spawn("keeper-1", () -> noteRemoval(started, () -> pump.takeTurns(until)));
+    pump.takeTurns(until);
   }
 }
