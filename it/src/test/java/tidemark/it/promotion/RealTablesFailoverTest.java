@@ -198,6 +198,36 @@ class RealTablesFailoverTest {
     }
   }
 
+  /** An older snapshot keeps a guard in the text of what has been replaced. */
+  @SideBySide
+  @Test
+  void aSwitchoverTakesTheGuardsOutOfViewsAndRoutines() throws SQLException {
+    String objects =
+        """
+        CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql STABLE AS 'SELECT %1$d';
+        CREATE OR REPLACE VIEW large AS SELECT id FROM payments WHERE id > %1$d""";
+    String texts =
+        "SELECT pg_get_functiondef('fee'::regproc) || pg_get_viewdef('large') || pg_get_viewdef('rates')";
+    try (Drill drill = new Drill(List.of(TABLES, TABLES), VERSION, VERSION)) {
+      drill.follow(
+          "CREATE TABLE payments (id int PRIMARY KEY); CREATE VIEW rates AS SELECT 1 AS rate; "
+              + objects.formatted(1));
+      OpenTransaction report =
+          OpenTransaction.on(drill.second(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      try (report) {
+        drill.first().execute("SET ROLE keeper", objects.formatted(2));
+        Drill.awaitFollowing(drill.second(), drill.first());
+        String wanted = drill.first().value(texts);
+        assertThat(drill.second().value(texts)).contains("tidemark.require_definition");
+
+        drill.switchOver();
+
+        assertThat(drill.second().value(texts)).isEqualTo(wanted);
+      }
+      Drill.awaitFollowing(drill.first(), drill.second());
+    }
+  }
+
   @SideBySide
   @Test
   void aSourceWithoutTheLibraryGetsTheOtherLayoutAndOneWithItCopiesNoStaleRow(@TempDir Path folder)

@@ -46,13 +46,12 @@ public record CarriedObjects(Session server) {
 
   /**
    * The views and routines that are here, by the source's OIDs. Each is true if it has the source's
-   * own text, and false if that has been adapted to a replica.
+   * own text, and false if that has been adapted to a replica, or has a guard in it.
    */
   public Map<Integer, Boolean> viewsAndRoutines() throws SQLException {
     Map<Integer, Boolean> found = new HashMap<>();
     server.list(
-        "SELECT object, wanted ->> 'printed' = '' AND object NOT IN (SELECT serves FROM tidemark_data.owners_view)"
-            + " FROM tidemark_data.followed f WHERE kind IN ('VIEW', 'ROUTINE') AND tidemark_data.present(f) IS NOT NULL",
+        Sql.load(CarriedObjects.class, "own-texts.sql"),
         row -> found.put(row.getInt(1), row.getBoolean(2)));
     return found;
   }
