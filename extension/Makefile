@@ -3,7 +3,7 @@
 MODULE_big = tidemark
 OBJS = columns.o crew.o deposit.o guard.o guard_ddl.o guard_plan.o indexes.o job.o \
 	join.o rows.o seal.o target.o tasks.o tidemark.o users_code.o values.o wire.o worker.o
-OBJS += guard_cache.o guard_names.o guard_owner.o guard_sequence.o guard_unique.o own_rights.o
+OBJS += guard_cache.o guard_names.o guard_owner.o guard_routines.o guard_sequence.o guard_unique.o own_rights.o
 OBJS += readers_settings.o table_states.o vouching.o
 OBJS += key_runs.o
 EXTRA_CLEAN = compat

@@ -18,6 +18,7 @@
 
 #include "access/xact.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_statistic.h"
 #include "catalog/pg_statistic_ext_data.h"
@@ -31,9 +32,6 @@
 #include "utils/syscache.h"
 
 #include "guard.h"
-
-/* The row whose "asks" holds for all tables. */
-#define ALL_TABLES InvalidOid
 
 /* By this setting pg_dump forbids all views, and tidemark.admit() reads some of Tidemark's. */
 #define RESTRICTED_KINDS "restrict_nonsystem_relation_kind"
@@ -163,7 +161,10 @@ check_relations(List *range_table, List *permissions)
 		if (guard.refuses_changes && entry->rellockmode > AccessShareLock)
 			refuse_change(entry->relid);
 		if (!guard.is_replicated)
+		{
+			require_vouched_for(RelationRelationId, entry->relid);
 			continue;
+		}
 		if (!is_checked)
 			require_vouched();
 		is_checked = true;
@@ -210,6 +211,7 @@ install_guards(void)
 	install_plan_guard();
 	install_uniqueness_guard();
 	install_name_guard();
+	install_routine_guard();
 	install_ddl_guard();
 	install_sequence_guard();
 	install_own_rights();

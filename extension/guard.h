@@ -9,6 +9,7 @@
  *	guard_plan.c	refuses plans whose partitions are not those of their snapshot
  *	guard_unique.c	keeps plans from counting on uniqueness that nothing here checks
  *	guard_names.c	has a database that may be behind deny no name
+ *	guard_routines.c	refuses what could be wrong in a statement that reads no table
  *	guard_ddl.c	refuses users' DDL
  *	guard_owner.c	refuses what else the owner of a table or schema could do
  *	guard_sequence.c	refuses nextval() and setval() on the source's sequences
@@ -22,6 +23,9 @@
 #include "nodes/plannodes.h"
 
 #include "tidemark.h"
+
+/* The row whose "asks" holds for all tables. */
+#define ALL_TABLES InvalidOid
 
 /* A relation's row of guarded_table, as a session has cached it. */
 typedef struct Guard
@@ -80,6 +84,11 @@ extern void install_uniqueness_guard(void);
 
 /* guard_names.c */
 extern void install_name_guard(void);
+extern bool may_be_behind(void);
+
+/* guard_routines.c */
+extern void install_routine_guard(void);
+extern void require_vouched_for(Oid class, Oid object);
 
 /* guard_ddl.c */
 extern void install_ddl_guard(void);
@@ -94,6 +103,7 @@ extern void check_owners_drop(Oid class, Oid object, const ObjectAccessDrop *dro
 
 /* guard_sequence.c */
 extern void install_sequence_guard(void);
+extern bool is_tidemarks_schema(Oid schema);
 extern bool moves_sequence(Oid function);
 extern bool redirect_sequence_calls(Node *query);
 extern void check_unplanned_sequence_call(Oid function, Node *statement);

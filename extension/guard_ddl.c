@@ -493,6 +493,12 @@ matters(ObjectAccessType access, Oid class, Oid object, int column, const void *
 			return is_part(class) || class == ProcedureRelationId ||
 				   (class == RelationRelationId && column != 0);
 		case OAT_POST_ALTER:
+			/* That is how text search is made like the source's. Its indexes are then built again.
+			 */
+			if (statement_is_superusers && innermost_statement != NULL &&
+				(IsA(innermost_statement, AlterTSDictionaryStmt) ||
+				 IsA(innermost_statement, AlterTSConfigurationStmt)))
+				return false;
 			return class == InheritsRelationId ||
 				   !((const ObjectAccessPostAlter *) argument)->is_internal;
 		case OAT_DROP:

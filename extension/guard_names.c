@@ -42,7 +42,7 @@ denies_a_grant(const ErrorData *error)
 }
 
 /* The transaction has not been aborted yet, and these errors come with no low-level lock held. */
-static bool
+bool
 may_be_behind(void)
 {
 	return !is_writer && IsTransactionState() && OidIsValid(MyDatabaseId) && !is_vouched_now() &&

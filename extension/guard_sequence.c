@@ -37,7 +37,7 @@ moves_sequence(Oid function)
 		   function == F_SETVAL_REGCLASS_INT8_BOOL;
 }
 
-static bool
+bool
 is_tidemarks_schema(Oid schema)
 {
 	return schema == get_namespace_oid(OWN_SCHEMA, true) ||

@@ -8,8 +8,10 @@
 #include "postgres.h"
 
 #include "access/xact.h"
+#include "catalog/namespace.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 
 #include "guard.h"
@@ -110,12 +112,15 @@ is_vouched_now(void)
 void
 require_vouched(void)
 {
-	if (!is_vouched())
+	if (is_vouched())
+		return;
+	if (OidIsValid(get_relname_relid("retired_site", get_namespace_oid(OWN_SCHEMA, true))))
 		ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-				errmsg("the replica is catching up"),
-				errdetail("When this snapshot was taken, the server had not yet proved that it "
-						  "holds all that was published."),
-				errhint("Try again shortly. If this lasts, see \"tidemark status\"."));
+				errmsg("this site has been retired"), errhint("Connect to another site."));
+	ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE), errmsg("the replica is catching up"),
+			errdetail("When this snapshot was taken, the server had not yet proved that it "
+					  "holds all that was published."),
+			errhint("Try again shortly. If this lasts, see \"tidemark status\"."));
 }
 
 /* At a commit this runs when the transaction has become visible, and must not fail. */

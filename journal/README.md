@@ -130,6 +130,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [runs-of-keys](runs-of-keys.md) | A quicker drain: many keys in one WAL record, receiving beside the decoder, and what did not shorten the median |
 | [hard-cases-on-real-tables](hard-cases-on-real-tables.md) | Savepoints for a large transaction, many changed keys in a job, the round trips of DDL, and a loss of power |
 | [generations](generations.md) | Filling a table out of sight, rows behind DDL, keys that come later, and nightly work beside a standby |
+| [what-can-still-be-wrong](what-can-still-be-wrong.md) | Each known loss, wrong answer and leak, with what it needs and why it stays |
 | [ddl-on-real-tables](ddl-on-real-tables.md) | Schema changes in the transaction that writes the rows, and what one costs |
 | [ddl-stalls](ddl-stalls.md) | What all commits wait for at a schema change, and the rehearsal that takes cold code out of it |
 | [real-partitions](real-partitions.md) | How a real table's partitions come and go without waiting for a reader |

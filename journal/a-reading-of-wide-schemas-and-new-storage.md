@@ -1,6 +1,6 @@
 # A reading of wide schemas and new storage
 
-Someone who had written none of it read the changes from `076ea211` to `7f34b874`. **Nothing was run,** so each finding rests on the code alone, and none has a test. All three were then fixed as proposed, with no test of their own, but for the head that holds no names.
+Someone who had written none of it read the changes from `076ea211` to `7f34b874`. **Nothing was run,** so each finding rests on the code alone. All three were then fixed as proposed, but for the head that holds no names. Each has a test that fails without its fix: in `SequenceLookTest`, `OwnersAmidALookTest` and `SchemaCostTest`.
 No lost or wrong row was found, and no upgrade that breaks.
 
 ## Findings

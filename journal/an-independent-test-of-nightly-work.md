@@ -3,7 +3,7 @@
 It tests `CREATE TABLE AS`, rewrites, reloads, new keys, DDL inside large transactions and resyncs, from outside, on both layouts.
 It ran on PostgreSQL 18, on a crowded machine, at `aa8184a99`. The fixes were checked at `5eee7d25c`.
 
-**It found no wrong row, two leaks, both now fixed, and one needless resync, which is open.**
+**It found no wrong row, two leaks and one needless resync, all now fixed.**
 
 ## Method
 
@@ -26,10 +26,10 @@ real tables, and 10 on versions. None gave a wrong row. After a disaster, a doma
 |---|---|---|
 | 1 | **A leak, on versions.** After `CREATE TABLE AS` and `ENABLE ROW LEVEL SECURITY` in one transaction, `pg_read_all_data` could read the storage between two barriers | Fixed by `6c7c617cf`, and run again |
 | 2 | **A leak.** A new partition of an excluded parent, loaded by the transaction that made it, sent its rows to the queues and the replica's stage | Fixed by `bc1a269f0`, and run again |
-| 3 | On real tables, a replica user's index that fails on a large reload's rows closes the table and resyncs it, while the site waits. Only the index should be put off | **Open.** `nightly_shapes.py users_objects` shows it |
+| 3 | On real tables, a replica user's index that fails on a large reload's rows closes the table and resyncs it, while the site waits. Only the index should be put off | [Fixed later](bugs/a-users-index-caused-a-resync.md) |
 
-On versions, `CREATE TABLE`, `INSERT` and `ENABLE ROW LEVEL SECURITY` keep the older window that [the guide to security](../docs/operating/security.md) states.
-So that layout passes only with `WITHOUT=create_and_load,load_and_key`.
+On versions, `CREATE TABLE`, `INSERT` and `ENABLE ROW LEVEL SECURITY` had an older window, [since closed](bugs/storage-was-readable-before-its-row-security.md).
+So that layout passed only with `WITHOUT=create_and_load,load_and_key`.
 
 A first search for excluded rows read the servers' files, and was too weak, since values are compressed. The script now looks at the stage.
 

@@ -81,6 +81,4 @@ The other two were not profiled. `set-not-null` was not run at this size.
 
 - A column that is added early to a table without a TOAST table cannot take a value over 8 kB. The transaction is then written at its commit.
 - So are ordinary rows of a table behind its own rewrite, and a backfill whose column or rows the same transaction removes again.
-- **An index can keep a replaced function's results.** One is built again only if the catalogs show that it calls the function. They do not for a call inside a PL/pgSQL body, and an index that is still being built is passed over. Open, with no test.
-- A user's index that fails on a row of a large reload [has the table resynced](an-independent-test-of-nightly-work.md#findings), while the site waits.
 - Once, on an overloaded machine, a read of a queue timed out during `truncate-copy`, and the lag reached 28 s. The rows matched. It is untraced, and did not recur on a quiet machine.

@@ -34,7 +34,6 @@ In return Tidemark trusts its own types in a schema that it does not own.
 
 - Partitions by an enum, an expression, or a range of text under the locale still inherit from an empty table.
 - An exclusion constraint can only be added by building its index, so a large table gets it at a promotion.
-- If DDL fires no event trigger, a check or a unique flag stays until the definitions are read again. The planner may count on it meanwhile. A dropped index goes at once, by the catalog.
 - A role whose memberships differ between the two servers is refused where that changes its policies. Row versions go by the source's memberships instead.
 - Users' indexes are kept in the database, so they do not outlast an empty disk.
 

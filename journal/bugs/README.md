@@ -201,6 +201,9 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [`resync --all` took a replica for its source](resync-of-all-took-a-replica-for-its-source.md) |
 | Lost data | [`resync --all`, or a rebuild, left nothing to promote if the source was lost meanwhile](a-resync-of-all-tables-left-nothing-to-promote.md) |
 | Lost data | [`tidemark_cutoff.create()` confirmed a cut-off that lacked a table](the-source-confirmed-a-cutoff-that-lacked-a-table.md) |
+| Wrong answer | [A site of real tables denied a grant while it was filled](a-site-of-real-tables-denied-a-grant-while-it-was-filled.md) |
+| Wrong answer | [A plan on real tables counted on a constraint that the source had dropped](a-plan-counted-on-a-dropped-constraint.md) |
+| Wrong answer | [An index on a real table kept a replaced function's results](an-index-kept-a-replaced-functions-results.md) |
 | Wrong answer | [A sequence that became unlogged was not looked at](a-sequence-that-became-unlogged-was-not-looked-at.md) |
 | Wrong answer | [A planner met a detached partition with other columns](a-planner-met-a-detached-partition-with-other-columns.md) |
 | Wrong answer | [Three reads passed the guards of real tables](three-reads-passed-the-guards-of-real-tables.md) |
@@ -468,6 +471,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Wrong answer | [`wait --whole` exited with 0 while a table was closed](wait-whole-succeeded-while-a-table-was-closed.md) |
 | Wrong answer | [`wait_for_lsn` returned at once for a commit that another site lacked](wait-for-lsn-returned-early-during-a-switchover.md) |
 | Wrong answer | [`wait` and `resync TABLE` were satisfied by lost WAL in stopped queues](stopped-queues-satisfied-wait-on-a-restored-source.md) |
+| Security | [`pg_read_all_data` could read rows on their way to a table with row security](storage-was-readable-before-its-row-security.md) |
 | Security | [An open transaction calls a dropped function on later commits](an-open-transaction-calls-a-dropped-function.md) |
 | Security | [An owner could change the source's views, routines and sequences on real tables](an-owner-could-change-the-sources-views-on-real-tables.md) |
 | Security | [A query that began in a parallel worker read all rows of a table with row security](a-query-that-began-in-a-parallel-worker-was-not-asked-about.md) |
@@ -620,6 +624,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Security | [`resync --all` beside a stopped `run` copied a table that the file excludes](resync-of-all-copied-an-excluded-table.md) |
 | Security | [`sslmode=verify-full` accepted a revoked certificate](verify-full-accepted-a-revoked-certificate.md) |
 | Security | [`verify` ran a user's view that was swapped in while it compared](verify-ran-a-view-that-was-swapped-in.md) |
+| Stop | [A switchover on real tables kept a guard in a replaced view or routine](a-switchover-kept-a-guard-in-a-replaced-view.md) |
+| Stop | [`pg_dump` failed on a real table with row security, and `verify` on an index of an owner's function](pg-dump-failed-on-a-real-table-with-row-security.md) |
 | Stop | [A promotion could not pass a table that was closed as the source was lost](a-promotion-could-not-pass-a-table-closed-at-the-last.md) |
 | Stop | [A frozen gate's collector blocked every schema change](a-frozen-gates-collector-blocked-every-schema-change.md) |
 | Stop | [A promotion left out indexes that real tables had in part](a-promotion-left-out-indexes-that-real-tables-had-in-part.md) |
@@ -937,6 +943,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Harm to the source | [`destroy` left the schema of notes if an older build's grants were still there](destroy-left-the-notes-beside-older-grants.md) |
 | Harm to the source | [`pg_restore --clean` on the source failed at the signing secret](clean-restore-of-the-source-failed-at-the-secret.md) |
 | Harm to the source | [`promote --config test.toml` promoted production](command-acted-on-databases-that-its-file-did-not-name.md) |
+| Stall | [A user's index on a real table caused a resync](a-users-index-caused-a-resync.md) |
 | Stall | [A ZooKeeper leader that had given up kept a follower waiting](a-leader-that-had-given-up-kept-a-follower-waiting.md) |
 | Stall | [After a switchover, Tidemark's own cast passed for the source's](a-switchover-reported-tidemarks-own-cast.md) |
 | Stall | [A brief lock on a note stopped capture for a minute more](a-lock-on-a-note-was-remembered-for-a-minute.md) |

@@ -12,7 +12,9 @@ Open. Wrong answer.
 routines, operators, policies, prepared statements and cursors that it names. The status and `tidemark.not_carried` say so, and `check` compares every server with the source, also before the first sync.
 That costs each read one more empty table to look at, and while they differ a scan of `pg_class` and `pg_proc`. `ReplacedObjectsTest.aReadersOwnSearchIsRefusedUntilTheReplicaHasTheSourcesDictionary` shows it.
 
-**What is left.** A statement that reads no table runs no guard. By reading, a head that has been altered like the source sends a search to shards that have not; only `check` names those.
+On real tables the extension asks before any function that uses a dictionary, and the indexes that do are built again once the dictionaries agree (`guard_routines.c`, `PlannersTrustTest`).
+
+**What is left,** on row versions. A statement that reads no table runs no guard. By reading, a head that has been altered like the source sends a search to shards that have not; only `check` names those.
 
 **What was designed, and not built.**
 - Altering the replica's dictionary. A sync builds the replica's indexes before any definition is carried, so one on `to_tsvector()` would keep the old words. Shards follow no definitions.

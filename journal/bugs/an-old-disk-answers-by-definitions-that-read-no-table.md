@@ -18,7 +18,9 @@ A head has no such trigger: libpq does not go on to its next host after that err
 
 For the same reason [a site that has been through a switchover](a-restarted-replica-kept-writers-from-the-primary.md) refuses no one.
 
-**What is left.** On PostgreSQL 15 and 16, on a head, after a switchover, and for superusers and members of `pg_monitor`: a function that is called by itself. A view that names a table which its plan does not read. A view that was taken over from a user, or at a switchover, until the source changes it.
+On real tables the extension refuses the source's routines, views and sequences to all but superusers until the server has proved itself, on every release (`guard_routines.c`, `GuardTest`).
+
+**What is left,** on row versions. On PostgreSQL 15 and 16, on a head, after a switchover, and for superusers and members of `pg_monitor`: a function that is called by itself. A view that names a table which its plan does not read. A view that was taken over from a user, or at a switchover, until the source changes it.
 
 **What was tried.** Every routine got an `IMMUTABLE` guard in its text, which the planner folds away, and which lets a restore and Tidemark's own sessions pass. A function of one expression got it in a `CASE`, to stay inlined.
 Of the eight test classes that were run to their end on it, three failed:

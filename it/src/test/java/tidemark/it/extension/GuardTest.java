@@ -130,6 +130,45 @@ class GuardTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource(BOTH)
+  void aDatabaseThatMayBeBehindDeniesNoGrantAndAnswersByNoOldDefinition(Version version) {
+    List<String> ofTheSource =
+        List.of(
+            "SELECT twice(2)",
+            "SELECT allowed()",
+            "SELECT own()",
+            "SELECT total(1)",
+            "CALL nothing()",
+            "TABLE rate");
+    Database database = Replicas.newDatabase(version);
+    try (Client leader = serving(database);
+        Client superuser = Client.superuser(database);
+        Client reader = Client.owner(database)) {
+      leader.runAsOwner(
+          """
+          CREATE VIEW rate AS SELECT 1; CREATE VIEW own_rate AS SELECT 1; CREATE FUNCTION own() RETURNS bool RETURN allowed();
+          CREATE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int); CREATE PROCEDURE nothing() LANGUAGE sql AS ''""");
+      leader.run(
+          """
+          CREATE SCHEMA closed CREATE TABLE t ();
+          CREATE TABLE tidemark_data.followed AS SELECT 'rate'::regclass AS relation, oid AS routine FROM pg_proc
+          WHERE proname IN ('twice', 'allowed', 'total', 'nothing');
+          SELECT tidemark_data.unvouch()""");
+      ofTheSource.forEach(query -> refused(RETRY, () -> reader.run(query)));
+      ofTheSource.forEach(superuser::run);
+      reader.run("TABLE own_rate");
+      refused(RETRY, () -> reader.run("TABLE closed.t"));
+
+      leader.run("SELECT tidemark_data.vouch()");
+      ofTheSource.forEach(reader::run);
+      refused(DENIED, () -> reader.run("TABLE closed.t"));
+
+      leader.run("SELECT tidemark_data.unvouch(); CREATE TABLE tidemark_data.retired_site ()");
+      assertThat(refused(RETRY, () -> reader.run("TABLE t")).getMessage()).contains("retired");
+    }
+  }
+
   /** The partition leaves as Tidemark has it do, with no lock on its parent. */
   @ParameterizedTest
   @MethodSource(BOTH)

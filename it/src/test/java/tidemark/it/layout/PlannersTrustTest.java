@@ -82,7 +82,7 @@ class PlannersTrustTest {
             function("far.wide", "5"),
             "DROP FUNCTION far.wide(int)")) {
       awaitIndex("far.by_top");
-      change(step + "; REINDEX TABLE far.t");
+      change(step);
       assertFound("far", "far.top(n)", step);
     }
 
@@ -103,7 +103,7 @@ class PlannersTrustTest {
           replica,
           "SELECT phase FROM pg_stat_progress_create_index WHERE relid = 'begun.t'::regclass",
           "waiting for old snapshots");
-      change(function("begun.top", "n + 2") + "; REINDEX TABLE begun.t");
+      change(function("begun.top", "n + 2"));
     }
     awaitIndex("begun.by_top");
     assertFound("begun", "begun.top(n)", "once it is built");
@@ -123,7 +123,7 @@ class PlannersTrustTest {
           "t");
       change(function("loaded.top", "n + 2"));
       awaitIndex("loaded.by_top");
-      job.execute("REINDEX TABLE loaded.t; COMMIT");
+      job.execute("COMMIT");
     }
     replication.catchUp();
     assertFound("loaded", "loaded.top(n)", "at the commit");
@@ -143,9 +143,7 @@ class PlannersTrustTest {
     awaitIndex("opaque.by_rate");
     change(function("opaque.rated", "n + (SELECT rate FROM opaque.rates)"));
 
-    change(
-        function("opaque.step", "n + 2"),
-        "UPDATE opaque.rates SET rate = 2; REINDEX TABLE opaque.t");
+    change(function("opaque.step", "n + 2"), "UPDATE opaque.rates SET rate = 2");
 
     assertFound("opaque", "opaque.dynamic(n)", "put together");
     assertFound("opaque", "opaque.rated(n)", "from a table");
@@ -218,7 +216,7 @@ class PlannersTrustTest {
 
   @Test
   void aUsersIndexThatFailsCausesNoResync() throws SQLException {
-    create("own", 100);
+    create("own", 10_000);
     String failed =
         "SELECT name FROM tidemark_data.users_index WHERE problem IS NOT NULL ORDER BY 1";
     replica.execute(
@@ -238,7 +236,7 @@ class PlannersTrustTest {
     replication.awaitRows(replica, failed, "reloaded", "retyped");
     awaitIndex("own.fine");
     assertThat(replica.value("TABLE own.report")).isEqualTo("12000");
-    assertThat(replication.run().log()).doesNotContain("resyncing table own.t");
+    assertThat(replication.run().log()).doesNotContain("closed own.t");
   }
 
   @Test
@@ -257,7 +255,7 @@ class PlannersTrustTest {
       change("INSERT INTO again.t VALUES (0, 1)");
     }
     assertThat(read(replica, "SELECT count(*) FROM again.t")).isEqualTo("102");
-    assertThat(replication.run().log()).doesNotContain("resyncing table again.t");
+    assertThat(replication.run().log()).doesNotContain("closed again.t");
     change("DROP SCHEMA again CASCADE");
   }
 
@@ -270,15 +268,37 @@ class PlannersTrustTest {
         WRITABLE,
         "SET tidemark.writer = on",
         "DELETE FROM renewed.t WHERE n = 0",
-        "VACUUM renewed.t",
-        "CREATE INDEX fragile ON renewed.t ((1 / n))");
-    int logged = replication.run().log().length();
+        "CREATE INDEX CONCURRENTLY fragile ON renewed.t ((1 / n))");
 
     Commands.finish(replication.cluster().command("resync", "renewed.t"), 0);
 
     assertThat(read(replica, "SELECT count(*) FROM renewed.t")).isEqualTo("101");
-    assertThat(replication.run().log().substring(logged)).doesNotContain("could not apply");
+    assertThat(replication.run().log()).doesNotContain("closed renewed.t");
     change("DROP SCHEMA renewed CASCADE");
+  }
+
+  @Test
+  void searchesAndTheirIndexesWaitForTheSourcesDictionary() throws SQLException {
+    String search = "SELECT to_tsvector('dutch', 'de lening') @@ 'de'::tsquery";
+    String alter = "ALTER TEXT SEARCH DICTIONARY dutch_stem (StopWords)";
+    create("words", 1);
+    change(
+        "UPDATE words.t SET pad = 'de lening'; CREATE INDEX by_word ON words.t USING gin (to_tsvector('dutch', pad))");
+    awaitIndex("words.by_word");
+    source.execute(alter);
+    replication.catchUp();
+    assertThat(read(source, search)).isEqualTo("t");
+    assertThat(read(replica, search)).isEqualTo("55000");
+    assertThat(read(replica, "SELECT id FROM first.t")).isEqualTo("1");
+
+    replica.execute(WRITABLE, alter);
+    eventually(() -> assertThat(read(replica, search)).isEqualTo("t"));
+    awaitIndex("words.by_word");
+    assertThat(
+            read(
+                replica,
+                "SET enable_seqscan = off; SELECT id FROM words.t WHERE to_tsvector('dutch', pad) @@ 'de'::tsquery"))
+        .isEqualTo("1");
   }
 
   private static void create(String schema, int rows) {
@@ -310,17 +330,17 @@ class PlannersTrustTest {
     return replica.value(query);
   }
 
-  /** The replica finds the same rows by the expression as the source, by an index if it has one. */
+  /** The replica finds by an index, if it has one, what the source does once it has reindexed. */
   private static void assertFound(String schema, String expression, String when)
       throws SQLException {
     String query =
-        "SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT concat(count(*), ' ', sum(id)) FROM %s.t WHERE %s = 20"
+        "SET enable_bitmapscan = off; SELECT concat(count(*), ' ', sum(id)) FROM %s.t WHERE %s = 20"
             .formatted(schema, expression);
-    assertThat(read(replica, query))
+    assertThat(read(replica, "SET enable_seqscan = off; " + query))
         .as(when)
         .contains(" ")
         .doesNotStartWith("0")
-        .isEqualTo(read(source, query));
+        .isEqualTo(read(source, "SET enable_indexscan = off; " + query));
   }
 
   private static String read(Database database, String query) throws SQLException {

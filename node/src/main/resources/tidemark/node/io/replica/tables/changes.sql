@@ -179,6 +179,7 @@ BEGIN
   IF stays AND NOT is_refilled AND tidemark_data.is_small(discarded) THEN
     EXECUTE format('DELETE FROM ONLY %s', discarded);
   ELSIF stays THEN
+    PERFORM tidemark_data.drop_spent_indexes(source_oid);
     -- In the subtransaction of an earlier one, TRUNCATE would cut the file short for good. That may be a generation's by now.
     BEGIN
       EXECUTE format('TRUNCATE ONLY %s', tidemark_data.real_relation(source_oid));

@@ -23,7 +23,7 @@ BEGIN
   EXECUTE format('CREATE TABLE tidemark_data.%I (%s) USING tidemark WITH (%s)', name, array_to_string(columns || added, ', '),
     array_to_string(ARRAY(SELECT option FROM unnest(present.reloptions) option WHERE option ^@ 'fillfactor=') || '{autovacuum_enabled=off}', ', '));
   created := format('tidemark_data.%I', name);
-  PERFORM tidemark.make_private(created), tidemark_data.date_generation(created);
+  PERFORM tidemark.make_private(created);
   IF drops IS NOT NULL THEN
     EXECUTE format('ALTER TABLE %s %s', created, drops);
   END IF;
@@ -135,6 +135,7 @@ BEGIN
   FOR waiting IN
     SELECT u.*, '_tm_users_' || md5(gen_random_uuid()::text) AS built_as FROM tidemark_data.users_index u
     WHERE object = source_oid AND problem IS NULL AND pg_relation_size(holder) = 0
+      AND rejected_at IS DISTINCT FROM (SELECT max(lsn) FROM tidemark.consistent)
       AND definition IN (SELECT tidemark_data.printed_index(indexrelid) FROM pg_index WHERE indrelid = generation)
   LOOP
     PERFORM tidemark_data.index_if_possible(format('CREATE INDEX %I ON %s USING %s', waiting.built_as, holder, waiting.definition));
@@ -160,7 +161,6 @@ DECLARE
   has_pages bool := pg_relation_size(holder) > 0;
   lacks_key bool;
 BEGIN
-  PERFORM tidemark_data.drop_outdated_indexes(generation);
   PERFORM tidemark_data.require_key(generation) WHERE tidemark_data.is_small(generation);
   lacks_key := EXISTS (SELECT FROM tidemark_data.missing_key WHERE relation = generation);
   IF current_setting('wal_level') = 'minimal'

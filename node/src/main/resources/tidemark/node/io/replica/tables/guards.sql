@@ -41,6 +41,13 @@ BEGIN
   PERFORM tidemark.admit_reader(limited, reader) WHERE FOUND;
 END $$;
 
+-- The extension calls this before a function that searches text, while the row of relation 0 "asks".
+CREATE FUNCTION tidemark.admit_search() RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  PERFORM tidemark.refuse_text_search(kind, name) FROM tidemark.unlike_text_search LIMIT 1;
+  RETURN true;
+END $$;
+
 -- Has the extension ask about every table while tidemark.guard() or a quarantine may refuse some reader. That makes each
 -- statement slower, and is rare. The lock orders two sessions, of which one adds a doubt and the other removes one.
 CREATE FUNCTION tidemark_data.note_doubts() RETURNS trigger LANGUAGE plpgsql SET tidemark.writer = on AS $$

@@ -1,12 +1,10 @@
 -- An index holds what its functions returned. The source may reindex or reload a table after changing one of those, so
 -- such an index is built again here. The catalogs do not show what a body calls, so this goes by the names in its text.
+-- A generation has no such index, since TrustedNames refuses the source's functions there.
 -- See journal/bugs/an-index-kept-a-replaced-functions-results.md.
 
 -- A digest of what the object was last made of, if an index's code can depend on it.
 ALTER TABLE tidemark_data.followed ADD code text;
-
--- One row: how often any of those has changed.
-CREATE TABLE tidemark_data.code_changes AS SELECT 0::int8 AS count;
 
 -- The indexes with users' code that RealIndexBuilder is building, and that the catalogs may not show yet.
 CREATE TABLE tidemark_data.begun_index (relation regclass NOT NULL, definition text NOT NULL);
@@ -98,6 +96,17 @@ BEGIN
   END IF;
 END $$;
 
+-- A session keeps what the names in a body have led to, even if they now lead to another type or routine. Tidemark's own
+-- sessions last for months.
+CREATE FUNCTION tidemark_data.recompile_naming(names name[]) RETURNS void LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+  words text[] := ARRAY(SELECT (SELECT tidemark_data.words_of(each) LIMIT 1) FROM unnest(names) each);
+BEGIN
+  UPDATE pg_proc SET proname = proname
+  WHERE oid = ANY (ARRAY(
+    SELECT routine::oid FROM tidemark_data.meaning JOIN tidemark_data.followed USING (object, kind) WHERE kind = 'ROUTINE' AND uses && words));
+END $$;
+
 -- Runs when an object has been followed, or is gone. The first time that a server follows, nothing has changed: its
 -- indexes are new, or were taken over together with their functions.
 CREATE FUNCTION tidemark_data.follow_code() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -113,10 +122,11 @@ BEGIN
   UPDATE tidemark_data.followed SET code = digest WHERE (object, kind) = (new.object, new.kind);
   IF old.code IS NULL AND (old.kind IN ('TYPE', 'SETTINGS') OR new.adopted IS NOT NULL OR (SELECT mark = '' FROM tidemark_data.following)) THEN
     RETURN NULL;
-  ELSIF old.kind = 'ROUTINE' THEN
+  ELSIF old.kind IN ('ROUTINE', 'TYPE') THEN
     names := ARRAY[(parse_ident(old.made_name))[2], (parse_ident(new.made_name))[2]];
+    PERFORM tidemark_data.recompile_naming(names)
+    WHERE old.kind = 'TYPE' OR (old.routine, old.made_name) IS DISTINCT FROM (new.routine, new.made_name);
   END IF;
-  UPDATE tidemark_data.code_changes SET count = count + 1;
   PERFORM tidemark_data.end_index_builds(holder) FROM unnest(ARRAY(
     SELECT indrelid FROM tidemark_data.outdated_indexes(old.kind, names) WHERE NOT indisvalid
     UNION
@@ -132,18 +142,21 @@ CREATE TRIGGER code_followed AFTER UPDATE OF due_at ON tidemark_data.followed FO
 CREATE TRIGGER code_dropped AFTER DELETE ON tidemark_data.followed FOR EACH ROW WHEN (old.code IS NOT NULL)
   EXECUTE FUNCTION tidemark_data.follow_code();
 
--- No other transaction may see a generation's indexes. So it has the count of changes at its creation for a comment,
--- and loses those with users' code if that has risen by its takeover.
-CREATE FUNCTION tidemark_data.date_generation(generation regclass) RETURNS void LANGUAGE plpgsql AS $$
+-- A dictionary has been made like the source's. Until now all searches were refused.
+CREATE FUNCTION tidemark_data.follow_text_search() RETURNS trigger LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+  searching CONSTANT text := 'to_ts(vector|query)|ts_(headline|lexize|match)|@@';
+  indexes oid[] := ARRAY(
+    SELECT indexrelid
+    FROM (
+      SELECT indexrelid, tidemark_data.printed_index(indexrelid) AS definition
+      FROM pg_index JOIN tidemark_data.real_table ON relation = indrelid JOIN pg_class c ON c.oid = indexrelid
+      WHERE relkind = 'i' AND num_nonnulls(indexprs, indpred) > 0 AND indexrelid IS DISTINCT FROM tidemark_data.key_of(indrelid) OFFSET 0) computed
+    WHERE definition ~ searching OR EXISTS (SELECT FROM tidemark_data.reached_code(definition) WHERE body ~* searching));
 BEGIN
-  EXECUTE format('COMMENT ON TABLE %s IS %L', generation, (SELECT count FROM tidemark_data.code_changes));
+  PERFORM tidemark_data.end_index_builds(indrelid) FROM pg_index WHERE indexrelid = ANY (indexes) AND NOT indisvalid;
+  PERFORM tidemark_data.unbuild_index(index)
+  FROM unnest(ARRAY(SELECT indexrelid FROM pg_index WHERE indexrelid = ANY (indexes) AND indisvalid)) index;
+  RETURN NULL;
 END $$;
-
-CREATE FUNCTION tidemark_data.drop_outdated_indexes(generation regclass) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF obj_description(generation, 'pg_class') IS DISTINCT FROM (SELECT count::text FROM tidemark_data.code_changes) THEN
-    PERFORM tidemark_data.drop_hidden_indexes(generation, ARRAY(
-      SELECT indexrelid FROM pg_index
-      WHERE indrelid = generation AND (SELECT count(*) > 0 FROM tidemark_data.reached_code(tidemark_data.printed_index(indexrelid)))));
-  END IF;
-END $$;
+CREATE TRIGGER made_alike AFTER DELETE ON tidemark.unlike_text_search FOR EACH ROW EXECUTE FUNCTION tidemark_data.follow_text_search();

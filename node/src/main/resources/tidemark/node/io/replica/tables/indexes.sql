@@ -43,10 +43,10 @@ BEGIN
       OR relispartition AND tidemark_data.is_sources_index((SELECT inhparent FROM pg_inherits WHERE inhrelid = index))));
 END $$;
 
--- Also while RealIndexBuilder builds it again, under a name of Tidemark's.
-CREATE FUNCTION tidemark_data.is_users_index(index oid) RETURNS bool LANGUAGE plpgsql AS $$
+-- A user's index, also while RealIndexBuilder builds it again, or one that has been abandoned.
+CREATE FUNCTION tidemark_data.is_dispensable(index oid) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM pg_class WHERE oid = index AND relkind = 'i' AND (relname ^@ '_tm_users_' OR NOT tidemark_data.is_sources_index(index)));
+  RETURN EXISTS (SELECT FROM pg_class WHERE oid = index AND relkind = 'i' AND (relname ~ '^_tm_(users|dropped)_' OR NOT tidemark_data.is_sources_index(index)));
 END $$;
 
 CREATE FUNCTION tidemark_data.users_indexes_of(target oid) RETURNS SETOF oid LANGUAGE plpgsql AS $$
@@ -443,12 +443,27 @@ BEGIN
   UPDATE tidemark_data.users_index SET problem = failure WHERE (object, name) = (source_oid, given::name) AND failure <> '';
 END $$;
 
--- Those that have been abandoned, and those whose build has failed.
+-- Those that have been abandoned, and those whose build has failed. A user's REINDEX can have made them valid.
 CREATE FUNCTION tidemark_data.spent_indexes(source_oid int4) RETURNS SETOF regclass LANGUAGE plpgsql AS $$
 BEGIN
   RETURN QUERY SELECT indexrelid::regclass FROM pg_index JOIN pg_class c ON c.oid = indexrelid
   WHERE indrelid = (SELECT relation FROM tidemark_data.real_table WHERE id = source_oid) AND relkind = 'i'
-    AND (relname ^@ CASE WHEN indisvalid THEN '_tm_users_' ELSE '_tm_' END) IS TRUE;
+    AND (relname ~ CASE WHEN indisvalid THEN '^_tm_(users|dropped)_' ELSE '^_tm_' END) IS TRUE;
+END $$;
+
+-- Comes before TRUNCATE, which would put them into use again.
+CREATE FUNCTION tidemark_data.drop_spent_indexes(source_oid int4) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  index regclass;
+BEGIN
+  EXECUTE format('LOCK ONLY %s', tidemark_data.real_relation(source_oid));
+  FOR index IN SELECT tidemark_data.spent_indexes(source_oid) LOOP
+    BEGIN
+      EXECUTE 'DROP INDEX ' || index;
+    EXCEPTION WHEN dependent_objects_still_exist THEN
+      NULL;
+    END;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION tidemark_data.put_off_index(source_oid int4, index oid) RETURNS void LANGUAGE plpgsql AS $$
@@ -468,8 +483,8 @@ DECLARE
   had_twins bool;
 BEGIN
   PERFORM tidemark_data.end_index_builds(holder)
-  WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = holder AND NOT indisvalid AND tidemark_data.is_users_index(indexrelid));
-  suspended := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = holder AND indisready AND tidemark_data.is_users_index(indexrelid));
+  WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = holder AND NOT indisvalid AND tidemark_data.is_dispensable(indexrelid));
+  suspended := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = holder AND indisready AND tidemark_data.is_dispensable(indexrelid));
   PERFORM tidemark_data.put_off_index(source_oid, index) FROM tidemark_data.users_indexes_of(holder) index;
   PERFORM tidemark_data.unhook_index(index), tidemark_data.abandon_index(index, true) FROM unnest(suspended) index;
   UPDATE tidemark_data.users_index SET rejected_at = (SELECT max(lsn) FROM tidemark.consistent) WHERE object = source_oid;
@@ -491,7 +506,7 @@ BEGIN
     SELECT DISTINCT indexrelid
     FROM pg_attribute JOIN pg_depend ON (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass)
       JOIN pg_index ON indexrelid = objid JOIN pg_class c ON c.oid = indexrelid
-    WHERE (attrelid, attname) = (holder, name) AND NOT relispartition AND (relname ^@ '_tm_dropped_' OR tidemark_data.is_users_index(indexrelid))
+    WHERE (attrelid, attname) = (holder, name) AND NOT relispartition AND tidemark_data.is_dispensable(indexrelid)
       AND NOT (keeps_values AND indisvalid AND indexprs IS NULL AND indpred IS NULL)
   LOOP
     PERFORM tidemark_data.put_off_index(source_oid, index) WHERE index IN (SELECT tidemark_data.users_indexes_of(holder));
