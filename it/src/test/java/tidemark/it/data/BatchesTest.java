@@ -57,7 +57,9 @@ class BatchesTest {
 
   @AfterAll
   static void stop() {
-    site.close();
+    if (site != null) {
+      site.close();
+    }
   }
 
   @BeforeEach

@@ -66,6 +66,9 @@ class CommandsOnRealTablesTest {
 
   @AfterAll
   static void stop() {
+    if (site == null) {
+      return; // The class was skipped, or has failed to start.
+    }
     try {
       writer.close();
       replication.assertSame();
