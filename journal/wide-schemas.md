@@ -12,7 +12,8 @@ Unless they say otherwise, figures are single runs on a busy machine, on real ta
 |---|---|
 | Size it at the start, from the source's catalogs | Java cannot raise `-Xmx` or replace its process. A launcher that stays would leave a JVM behind at `kill -9`, and a schema that grows would need a restart. Not built |
 | A large `-Xmx` alone | All buffers are shares of the heap, and would grow with it |
-| **A large limit, buffers as for 512 MB, and `GCTimeRatio=0`** | G1 starts at 512 MB, and grows with what stays alive, or while pauses take over an eighth of the time |
+| A large limit, buffers as for 512 MB, and `GCTimeRatio=0` | G1 starts at 512 MB, and grows with what stays alive, or while pauses take over an eighth of the time. I took the second for rare. On busy cores the promise check then met `run` with 1.4 GB and a node with 1.8, of which 200 MB were alive |
+| **The same, and `G1ExpandByPercentOfAvailable=0`** | Long pauses add one region and not a fifth of the limit. A trial program that keeps 150 MB alive and churns 45 more ended with a heap of 0.7 GB, for 2.7 to 2.9 without it. With 900 MB alive it had 2 GB for 4. It paused 1.3 to 2.4 times as long in all, and took 0.7 to 1.15 of the time. One run each on Java 17 and 25 |
 
 What stays alive: 340 MB for 6,000 tables of 40 columns, 290 MB for 4,000 narrow ones with a sequence and two indexes, and 1.2 GB for 20,000 of those. The refusal's estimate is fitted below these.
 I expected the catalogs of the roles to be most of it. They were already shared but for two copies, of 19 MB of columns together. Most is the definitions, which the gate and the apply node each keep as a tree of JSON, and the decoder's catalog rows.
