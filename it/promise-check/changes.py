@@ -1,12 +1,17 @@
 """Lines of a timetable in which an operator changes the channels, sites or nodes under load. A part of the Conductor."""
 import time
 
+from common import Part
+
 # Tables that may be compacted are known by their OIDs. The journal only grows, so it has to keep its file too.
 STORAGE = "select array(select case when relname ~ 'journal' then relfilenode else oid end from pg_class " \
     "where relkind = 'r' and relname ~ '^current_(holds|journal|bulk)_|^(holds|journal|bulk)$' order by 1)"
 
 
-class Changes:
+class Changes(Part):
+    absent: list[str]
+    unstarted: list[str]
+
     def replan(self, *numbers: float) -> None:
         """To each number of channels in turn. That is refused while a table is closed or a copy is away, so the operator tries again."""
         def files() -> list[int]:

@@ -6,12 +6,12 @@ import re
 import shlex
 import time
 
-from common import Connection, GivenUp, SqlError, at_once, parse_lsn, say
+from common import Connection, GivenUp, Part, SqlError, at_once, parse_lsn, say
 from ledger import LedgerReader
 from readers import Reader
 
 
-class Ending:
+class Ending(Part):
     def finish(self):
         """Still under load: `wait --whole`, `verify`, an export, and every table from each copy while its peer is down."""
         self.flag("ending"), self.flag("no-ddl")
@@ -150,10 +150,10 @@ class Ending:
         with self.disaster():
             say("promoting")
             result = self.promote_accepting(command)
-            for more in ([], ["--accept=lost-commits"]):
+            for more in (None, "--accept=lost-commits"):
                 if result["code"] and "lost-commits" in result["errors"]:
                     self.notes.add("doubted", **result)
-                    result = self.promote_accepting(command + more)
+                    result = self.promote_accepting(command + [more] if more else command)
             self.notes.add("promoted", site="replica", how="lost", interrupted=False, excluded=self.left_out, **result)
             if result["code"] and "--accept-old-grants" not in result["output"]:
                 self.dump("promotion")

@@ -3,10 +3,10 @@ import contextlib
 import time
 from collections.abc import Iterator
 
-from common import at_once
+from common import Part, at_once
 
 
-class Keepers:
+class Keepers(Part):
     standby_names = ""
 
     def name_standbys(self, value: str) -> None:

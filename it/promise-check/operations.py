@@ -4,7 +4,7 @@ import os
 import threading
 import time
 
-from common import Connection, SqlError
+from common import Connection, Part, SqlError
 from machines import make_template, sh
 from readers import Reader
 
@@ -29,7 +29,7 @@ INVENTORY = """
         where has_table_privilege('clerk', to_regclass(name), 'select') order by 1)"""
 
 
-class Operations:
+class Operations(Part):
     furnished = None  # The server that has a user's own objects.
 
     def serving(self):

@@ -3,7 +3,7 @@ import json
 import math
 import re
 
-from common import LOST_DISKS, NEVER_ALTERED, clock, parse_lsn, report_of
+from common import LOST_DISKS, NEVER_ALTERED, Part, clock, parse_lsn, report_of
 
 # Any statement gets this if it is being planned while the Calendar's function is replaced.
 REPLANNED = "a function has been replaced since this statement was planned"
@@ -11,7 +11,7 @@ REPLANNED = "a function has been replaced since this statement was planned"
 MAY_DIFFER = r"without:(table (odd\.t?here|hidden\.t)|the stored rows of materialized view odd\.totals)"
 
 
-class OperationsRules:
+class OperationsRules(Part):
     def pause_holds(self):
         for paused, resuming in zip(self.record["paused"], self.record["resuming"]):
             report = report_of(paused)

@@ -1,10 +1,12 @@
 """Lines of a timetable for a site of real tables. A part of the Conductor."""
 import time
 
+from common import Part
+
 NIGHTLY_ROWS = 200_000
 
 
-class RealTables:
+class RealTables(Part):
     def try_the_guards(self) -> None:
         """As a superuser, for whom the source's grants are no obstacle."""
         for server in self.layout.real_tables:

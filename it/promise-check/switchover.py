@@ -1,10 +1,12 @@
 """The line of a timetable in which the source and the replica of `single` change places. A part of the Conductor."""
 import time
 
+from common import Part
+
 FILES = "select array(select pg_relation_filenode(name) from unnest('{bank.holds,bank.journal,bank.bulk}'::regclass[]) name)"
 
 
-class Switchovers:
+class Switchovers(Part):
     primary = "source"
 
     def switch_over(self, killed: str = "") -> None:

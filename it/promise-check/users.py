@@ -1,13 +1,11 @@
 """Lines of a timetable in which a user makes one unusual request. A part of the Conductor."""
 import contextlib
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import exports
-from common import Connection, Recorder, SqlError, parse_lsn
-from layout import PASSWORD, Layout
+from common import Connection, Part, SqlError, parse_lsn
+from layout import PASSWORD
 
 FIRED = "the trigger of a user has fired for Tidemark"
 # `seen` raises 22012 for a row of bank.tellers that the transaction does not see.
@@ -31,17 +29,7 @@ STATUS_FIELDS = {
     "sites": "name state summary consistent_lsn gate_lsn lag_ms waiting_for closed readable head"}
 
 
-class Users:
-    # The Conductor has these.
-    layout: Layout
-    notes: Recorder
-    in_background: Callable[..., Any]
-    serving: Callable[..., Any]
-    sites: Callable[..., Any]
-    status: Callable[..., Any]
-    tidemark: Callable[..., Any]
-    wait_until: Callable[..., Any]
-
+class Users(Part):
     last_cutoff: str | None = None
 
     def ask_for(self, promise, what, server, sql, *allowed):
