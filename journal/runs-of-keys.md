@@ -59,7 +59,7 @@ The host withheld 2.4 cores in this run, so only the columns compare.
 | From one batch to the next | 10.0 | 8.8 | 8.2 | 8.0 |
 | A batch's middle commit when it is published: median; 90% | 24.9; 43 | 22.5; 45 | 23.8; 40 | 23.0; 37 |
 
-The last two are not kept. `timeline.py` has both.
+The last two are not kept. `timeline.py` had both at `fa218614`.
 
 **A second leader was not built.** It would overlap the commit of 1.4 ms with the next job, and such an overlap shortens only the wait for the leader, by half of it. Preparing during the commit overlaps as much, and gained nothing measurable.
 Nearly every job also has a hot row of the last, and would wait for that commit anyway.

@@ -99,15 +99,12 @@ EDITS = {
     APPLY + "JobPreparer.java": [
         ("isLeaderIdle && ", """isLeaderIdle && (Probe.knob("early", 1) == 1
             || (Probe.knob("early", 1) == 2 && planner.reached().covers(limit.gate()))) && """),
-        ("    private PreparedJob deposit(", """Future<Optional<PreparedJob>> prepareBeside() { return ahead.submit(() -> prepare()); }
-            private PreparedJob deposit("""),
         ("      Grant grant = latest.get();", """long t = Probe.now(); Optional<PreparedJob> job = prepared(isLeaderIdle);
             job.ifPresent(it -> Probe.log(BatchLoop.kind(it) + "prep", Probe.now() - t)); return job; }
             private Optional<PreparedJob> prepared(boolean isLeaderIdle) { Grant grant = latest.get();"""),
         ("Math.min(BATCH_BYTES, HEAP_SHARE / destination.config().copies().size())", 'Long.parseLong(System.getenv().getOrDefault("MB", "20")) << 20')],
+    APPLY + "Lookahead.java": [("it.isLight()", 'it.isLight() && Probe.knob("depth", 2) == 2')],
     APPLY + "BatchLoop.java": [
-        ("                  : ahead;", """: Probe.knob("ahead", 0) == 1 && job.job().shares().isEmpty() && job.job().end().isPresent()
-            ? Optional.of(work.prepareBeside()) : ahead;"""),
         ("    writer.write(prepared, planner, latest::get);", """long t = Probe.now();
             String kind = kind(prepared); Probe.log(kind + "idle", t - ended);
             writer.write(prepared, planner, latest::get); ended = Probe.now(); Probe.log(kind + "write", ended - t);

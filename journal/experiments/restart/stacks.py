@@ -17,6 +17,7 @@ SAMPLER = """WarmUp.node();
       Thread sampler = new Thread(() -> {
         long began = java.lang.management.ManagementFactory.getRuntimeMXBean().getStartTime();
         java.util.List<Object[]> all = new java.util.ArrayList<>();
+        new java.io.File("/tmp/stacks").mkdirs();
         try (var out = new java.io.PrintWriter("/tmp/stacks/" + began)) {
           for (long at = 0; at < Long.parseLong(System.getenv().getOrDefault("SAMPLED", "9000")); Thread.sleep(25)) {
             at = System.currentTimeMillis() - began;
@@ -60,7 +61,6 @@ def show(least: int, threads: str) -> None:
 
 
 if sys.argv[1] == "patch":
-    FOLDER.mkdir(exist_ok=True)
     MAIN.write_text(MAIN.read_text().replace("WarmUp.node();", SAMPLER))
 else:
     show(int(sys.argv[2]) if sys.argv[2:] else 100, "".join(sys.argv[3:]))

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -142,6 +141,7 @@ public final class BatchLoop {
   /** Ends only by an exception, with no other thread left at work on the planner. */
   private void follow(BatchPlanner planner) throws SQLException, InterruptedException {
     JobPreparer.Work work = preparer.workOn(planner, latest::get, writer::nextChunk);
+    Lookahead ahead = work.lookahead();
     for (Optional<PreparedJob> next = Optional.empty(); ; ) {
       if (next.isEmpty()) {
         SchemaRehearsal.onceBusy(bytesWritten, planner.schema().catalog());
@@ -157,21 +157,21 @@ public final class BatchLoop {
         continue;
       }
       PreparedJob job = next.get();
-      Optional<Future<Optional<PreparedJob>>> ahead = Optional.empty();
       try {
         // The next job may read what this one stages, and has to wait for the lock to do so.
         synchronized (writer) {
-          ahead =
-              job.hasBacklog() && job.job().barriers().isEmpty()
-                  ? Optional.of(work.prepareAhead())
-                  : ahead;
+          // Each batch that is planned lets the next be larger, which would undo a failure's
+          // lesson.
+          if (failures == 0) {
+            ahead.begin(job);
+          }
           write(job, planner);
         }
+        next = ahead.await();
       } catch (SQLException | RuntimeException e) {
-        ahead.ifPresent(JobPreparer::abandon);
+        ahead.abandon();
         throw e;
       }
-      next = ahead.isPresent() ? JobPreparer.await(ahead.get()) : Optional.empty();
     }
   }
 

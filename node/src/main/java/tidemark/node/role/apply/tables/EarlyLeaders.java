@@ -20,7 +20,7 @@ final class EarlyLeaders {
   private static final Logger LOG = LoggerFactory.getLogger(EarlyLeaders.class);
 
   /** Each needs two connections and workers, and its open transaction keeps dead rows. */
-  private static final int MOST_LEADERS = 3;
+  private static final int MOST_LEADERS = 6;
 
   /** A smaller transaction is written at its commit within some 50 ms. */
   private static final long LEAST_BYTES = 2 << 20;

@@ -2,13 +2,9 @@ package tidemark.node.role.apply.tables;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.slf4j.LoggerFactory;
 import tidemark.core.controller.AssignmentLimit;
 import tidemark.core.log.Frame;
 import tidemark.core.tables.BatchBounds;
@@ -23,7 +19,7 @@ import tidemark.node.base.task.Scope;
  *
  * <p>While the replica keeps up, the leader's own thread does that, when the last batch has
  * committed: a job that was prepared earlier would leave the latest commits to the one after it. In
- * a backlog another thread prepares the next job, and deposits it, while the leader writes.
+ * a backlog other threads do it while the leader writes: see {@link Lookahead}.
  */
 final class JobPreparer {
   /** With less than this waiting, it takes longer to fill the next job than to prepare it. */
@@ -46,6 +42,7 @@ final class JobPreparer {
   private final UnaryOperator<EncodedJob> depositor;
   private final FoldThreads threads;
   private final ExecutorService ahead;
+  private final ExecutorService depositing;
 
   /** {@code arrived} is called, on any thread, when a read of a queue has ended. */
   JobPreparer(
@@ -60,6 +57,7 @@ final class JobPreparer {
     this.arrived = arrived;
     threads = new FoldThreads(scope);
     ahead = FoldThreads.pool(scope, "apply-plan", 1);
+    depositing = FoldThreads.pool(scope, "apply-deposit", 1);
   }
 
   /** See {@link BatchBounds#BatchBounds}. */
@@ -148,8 +146,8 @@ final class JobPreparer {
                       EncodedJob.of(job, targets, spread), grant, planner.reached(), false));
     }
 
-    Future<Optional<PreparedJob>> prepareAhead() {
-      return ahead.submit(() -> prepare(false).map(this::deposit));
+    Lookahead lookahead() {
+      return new Lookahead(() -> prepare(false), ahead, this::deposit, depositing);
     }
 
     private PreparedJob deposit(PreparedJob job) {
@@ -172,26 +170,6 @@ final class JobPreparer {
         any |= !frames.isEmpty();
       }
       return any;
-    }
-  }
-
-  static Optional<PreparedJob> await(Future<Optional<PreparedJob>> job)
-      throws InterruptedException {
-    try {
-      return job.get();
-    } catch (ExecutionException e) {
-      throw new CompletionException(e.getCause());
-    }
-  }
-
-  /** Waits for a job that is no longer wanted, since its thread uses what the next planner will. */
-  static void abandon(Future<Optional<PreparedJob>> job) {
-    try {
-      job.get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } catch (ExecutionException e) {
-      LoggerFactory.getLogger(JobPreparer.class).debug("an abandoned job has failed", e);
     }
   }
 }
