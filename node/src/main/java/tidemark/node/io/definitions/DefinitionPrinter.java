@@ -26,6 +26,17 @@ import tidemark.node.base.postgres.UnconvertedText;
  * needs it is left out.
  */
 public record DefinitionPrinter(Session source, long maxBytes) {
+  /** How much a query can print. The less, the sooner it starts. */
+  public enum Extent {
+    /** The query has no row unless all the objects are such; see {@code is-plain.sql}. */
+    PLAIN_TABLES,
+    OBJECTS,
+    /** Also what belongs to no object. */
+    WITH_REST
+  }
+
+  private static final Pattern RARE = Pattern.compile("(?s)-- BEGIN RARE.*?-- END RARE");
+
   /** The bounds for one statement. The next is tried if the whole is too large. */
   private static final List<Integer> LONGEST_STATEMENT = List.of(4 << 20, 64 << 10, 4 << 10);
 
@@ -68,7 +79,7 @@ public record DefinitionPrinter(Session source, long maxBytes) {
 
   private Optional<ObjectNode> print(int longest) throws SQLException {
     String tooLong = tooLong(longest);
-    String all = query(longest, EVERYTHING, true);
+    String all = query(longest, EVERYTHING, Extent.WITH_REST);
     String json = UnconvertedText.readJson(source, bounded(all, maxBytes, "''"));
     if (json.isEmpty()) {
       return Optional.empty();
@@ -94,9 +105,9 @@ public record DefinitionPrinter(Session source, long maxBytes) {
     return Optional.of(body);
   }
 
-  /** The query for the objects in the array {@code $1}, and perhaps what belongs to no object. */
-  public static String queryForSome(boolean withRest) {
-    return query(LONGEST_STATEMENT.get(0), SOME, withRest);
+  /** The query for the objects in the array {@code $1}. */
+  public static String queryForSome(Extent extent) {
+    return query(LONGEST_STATEMENT.get(0), SOME, extent);
   }
 
   /** The definitions in a report of the event trigger, in the form of a reading. */
@@ -114,7 +125,8 @@ public record DefinitionPrinter(Session source, long maxBytes) {
     return body;
   }
 
-  private static String query(int longest, Map<String, String> scope, boolean withRest) {
+  private static String query(int longest, Map<String, String> scope, Extent extent) {
+    boolean withRest = extent == Extent.WITH_REST;
     Map<String, String> values = new HashMap<>(scope);
     values.put("with_rest", Boolean.toString(withRest));
     Map<String, String> carried = Map.of("carried_settings", DatabaseSettings.NAMES);
@@ -131,7 +143,13 @@ public record DefinitionPrinter(Session source, long maxBytes) {
                 : ""));
     values.put("longest", Integer.toString(longest));
     values.put("too_long", tooLong(longest));
-    return Sql.template(DefinitionPrinter.class, "definitions.sql", values);
+    String template = Sql.load(DefinitionPrinter.class, "definitions.sql");
+    if (extent == Extent.PLAIN_TABLES) {
+      values.put("condition", Sql.load(DefinitionPrinter.class, "is-plain.sql"));
+      return Sql.fill(RARE.matcher(template).replaceAll(""), values::get);
+    }
+    values.put("condition", "true");
+    return Sql.fill(template, values::get);
   }
 
   private static String tooLong(int longest) {

@@ -7,6 +7,9 @@
 --
 -- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked exclusively is
 -- skipped, and listed as "busy". A statement that is too long is replaced by one that fails.
+--
+-- To start this query's plan takes longer than to print a table. So the trigger first tries it without the parts that are
+-- marked as rare, on the condition of is-plain.sql. Mark only what gives no row on that condition.
 WITH locked AS MATERIALIZED (
   SELECT relation AS oid FROM pg_locks
   WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
@@ -74,6 +77,7 @@ WITH locked AS MATERIALIZED (
         'virtual', attgenerated = 'v')
       ORDER BY attnum) AS columns
   FROM col GROUP BY oid
+-- BEGIN RARE
 ), any_typ AS NOT MATERIALIZED (
   SELECT y.*, y.oid::regtype::text AS name, CASE typtype WHEN 'd' THEN 'DOMAIN' ELSE 'TYPE' END AS word
   FROM pg_type y
@@ -106,6 +110,7 @@ WITH locked AS MATERIALIZED (
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i')
 ), routine AS MATERIALIZED (
   SELECT * FROM any_routine WHERE oid {chosen}
+-- END RARE
 ), seq AS MATERIALIZED (
   SELECT r.oid, r.name, r.relpersistence, s.*, d.deptype, d.refobjid AS of, quote_ident(a.attname) AS owning_column,
     a.attidentity,
@@ -126,6 +131,7 @@ WITH locked AS MATERIALIZED (
   LEFT JOIN pg_depend d ON classid = 'pg_class'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass
     AND deptype IN ('a', 'i')
   LEFT JOIN pg_attribute a ON (attrelid, attnum) = (refobjid, refobjsubid)
+-- BEGIN RARE
 ), skipped(oid, word, name, role, acl, letter) AS MATERIALIZED (
   -- To print privileges takes no lock, so a report has those of what is busy too.
   SELECT b.oid, found.* FROM busy b,
@@ -138,6 +144,7 @@ WITH locked AS MATERIALIZED (
       FROM pg_proc WHERE oid = b.oid
       OFFSET 0) found
   WHERE {partial} AND b.oid {chosen}
+-- END RARE
 ), owned(owner, word, grant_word, name, role, acl, initial) AS (
   SELECT oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)),
     acldefault('n', nspowner)
@@ -145,6 +152,7 @@ WITH locked AS MATERIALIZED (
   UNION ALL SELECT oid, word, CASE relkind WHEN 'S' THEN word ELSE 'TABLE' END, name, relowner, relacl,
     acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)
   FROM rel
+  -- BEGIN RARE
   UNION ALL SELECT oid, word, word, name, typowner, typacl, acldefault('T', typowner) FROM typ
   UNION ALL SELECT oid, 'ROUTINE', 'ROUTINE', name, proowner, proacl, acldefault('f', proowner) FROM routine
   UNION ALL SELECT oid, word, word, name, role, acl, acldefault(letter::"char", role) FROM skipped
@@ -177,8 +185,10 @@ WITH locked AS MATERIALIZED (
   FROM any_typ y
   UNION ALL SELECT 'pg_proc'::regclass::oid, oid, proowner, bare_name, 'ROUTINE', name, true, parsed OR has_defaults
   FROM any_routine WHERE NOT by_superuser
+  -- END RARE
 ), chosen(catalog, id, role, name) AS MATERIALIZED (
   SELECT 'pg_class'::regclass::oid, oid, relowner, name FROM rel
+  -- BEGIN RARE
   UNION ALL SELECT 'pg_type'::regclass, oid, typowner, name FROM typ
   UNION ALL SELECT 'pg_proc'::regclass, oid, proowner, bare_name FROM routine WHERE NOT by_superuser
 ), trusted_routine AS NOT MATERIALIZED (
@@ -207,6 +217,7 @@ WITH locked AS MATERIALIZED (
   WHERE nspname = used.schema
     OR used.schema IS NULL
       AND EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting ^@ 'search_path=' AND strpos(setting, nspname) > 0)
+  -- END RARE
 ), needed AS (
   -- What each chosen object is made of, by the steps of used_code taken backward. With all objects that adds nothing.
   WITH RECURSIVE below(top_catalog, top, catalog, id) AS (
@@ -226,16 +237,21 @@ WITH locked AS MATERIALIZED (
           AND classid <> 'pg_publication_rel'::regclass
           -- A sequence has no parts, but the defaults of thousands of partitions may depend on it.
           AND (SELECT true FROM pg_sequence WHERE seqrelid = id AND catalog = 'pg_class'::regclass LIMIT 1) IS NULL
+          -- Nor has an enum any with code, and all tables may depend on it.
+          AND (SELECT true FROM pg_type WHERE oid = id AND typtype = 'e' AND catalog = 'pg_type'::regclass LIMIT 1) IS NULL
+        -- BEGIN RARE
         UNION ALL
         SELECT unnest(ARRAY['pg_class'::regclass, tableoid]::oid[]), inhrelid FROM pg_inherits
         WHERE inhparent = id AND catalog = 'pg_inherits'::regclass
         UNION ALL
         SELECT unnest(ARRAY[c.catalog, 'pg_inherits'::regclass]::oid[]), c.id FROM called_by_name c
         WHERE below.catalog = 'pg_proc'::regclass AND caller = below.id
+        -- END RARE
         OFFSET 0) next
     WHERE {partial}
   )
   TABLE below
+-- BEGIN RARE
 ), used_code AS (
   -- Each object that may run a function, a view or a domain's check of a less privileged role, however indirectly.
   WITH RECURSIVE reached(catalog, id, role) AS (
@@ -275,9 +291,11 @@ WITH locked AS MATERIALIZED (
         OFFSET 0) next
   )
   TABLE reached
+-- END RARE
 ), author AS (
   SELECT id AS owner, role, name, true AS owns, '' AS target, role AS owning_role FROM chosen
   WHERE NOT pg_has_role(role, current_user, 'USAGE')
+  -- BEGIN RARE
   UNION ALL
   -- These can be of objects that are not chosen, but use one that is.
   SELECT u.id, u.role, name, false, word || ' ' || signature, o.role
@@ -291,6 +309,7 @@ WITH locked AS MATERIALIZED (
       CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) END,
       CASE WHEN privileged THEN format('; REVOKE ALL ON ROUTINE %s FROM PUBLIC', name) END) AS suffix
   FROM routine WHERE prokind <> 'a'
+  -- END RARE
 ), statement(stage, owner, rank, subject, sql) AS (
   SELECT 'FOUNDATION', oid, 0::oid, 'schema ' || quote_ident(nspname),
     format('CREATE SCHEMA IF NOT EXISTS %I', nspname)
@@ -305,6 +324,7 @@ WITH locked AS MATERIALIZED (
         END IF; END$$,
         role::regrole))
   FROM owned
+  -- BEGIN RARE
   UNION ALL
   SELECT 'FOUNDATION', y.oid, y.oid, 'type ' || name,
     CASE typtype
@@ -329,12 +349,14 @@ WITH locked AS MATERIALIZED (
            ORDER BY attnum)
          FROM pg_attribute WHERE attrelid = typrelid AND NOT attisdropped)) END
   FROM typ y
+  -- END RARE
   UNION ALL
   SELECT 'FOUNDATION', oid, oid, 'sequence ' || name,
     format(
       'CREATE %sSEQUENCE %s AS %s %s', CASE relpersistence WHEN 'u' THEN 'UNLOGGED ' END, name, seqtypid::regtype,
       options)
   FROM seq WHERE oid {chosen} AND deptype IS DISTINCT FROM 'i'
+  -- BEGIN RARE
   UNION ALL
   SELECT stage, oid, oid, 'function ' || name, pg_get_functiondef(oid) || suffix FROM printed_routine WHERE NOT parsed
   UNION ALL
@@ -354,6 +376,7 @@ WITH locked AS MATERIALIZED (
   SELECT 'DEFAULT', oid, oid, 'the default of ' || name,
     format('ALTER DOMAIN %s SET DEFAULT %s', name, pg_get_expr(typdefaultbin, 0))
   FROM typ WHERE typdefaultbin IS NOT NULL
+  -- END RARE
   UNION ALL
   SELECT 'DEFAULT', oid, oid, format('the default of %s.%s', of, name),
     format('ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s', of, name, expression)
@@ -368,6 +391,7 @@ WITH locked AS MATERIALIZED (
         of::regclass, owning_column,
         CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options) END
   FROM seq WHERE of IN (SELECT oid FROM rel)
+  -- BEGIN RARE
   UNION ALL
   -- A partition gets its parent's triggers, but may have turned one on or off.
   SELECT 'PROTECTION', r.oid, t.oid, format('trigger %I on %s', tgname, name),
@@ -393,6 +417,7 @@ WITH locked AS MATERIALIZED (
       WHERE adrelid = tgrelid AND adnum = ANY (tgattr) AND g.attgenerated = 's' AND input.attnum > 0
         AND input.attnum <> ALL (tgattr) AND current_setting('server_version_num')::int >= 180000)) inputs
   WHERE NOT tgisinternal AND (tgparentid = 0 OR tgenabled <> inherited)
+  -- END RARE
   UNION ALL
   SELECT 'PROTECTION', oid, 0, 'row security on ' || name,
     format(
@@ -402,11 +427,13 @@ WITH locked AS MATERIALIZED (
         CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END,
         CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END))
   FROM rel WHERE relrowsecurity OR relforcerowsecurity
+  -- BEGIN RARE
   UNION ALL
   -- If a restrictive policy cannot be made, this one stays in its place.
   SELECT 'PROTECTION', r.oid, 0, format('the stand-in for policy %I on %s', polname, name),
     format('CREATE POLICY %I ON %s AS RESTRICTIVE USING (false)', polname, name)
   FROM rel r JOIN pg_policy ON polrelid = r.oid WHERE NOT polpermissive
+  -- END RARE
   UNION ALL
   SELECT CASE WHEN word IN ('TABLE', 'SEQUENCE', 'TYPE', 'DOMAIN') THEN 'OWNER' ELSE 'LATE_OWNER' END, owner, 1,
     'the owner of ' || name,
@@ -424,9 +451,11 @@ WITH locked AS MATERIALIZED (
       UNION SELECT 0, unnest(ARRAY['USAGE', 'CREATE']) WHERE (word, name) = ('SCHEMA', 'public')
       EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
   WHERE acl IS NOT NULL AND privilege_type <> 'MAINTAIN'
+  -- BEGIN RARE
   UNION ALL
   SELECT 'SECURITY_DEFINER', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name)
   FROM routine WHERE prosecdef
+  -- END RARE
   UNION ALL
   -- MAINTAIN gets a statement of its own, since older servers do not know it.
   -- So does each privilege that a role has passed on. Those come last, and first among them those that may be passed further.
@@ -439,14 +468,17 @@ WITH locked AS MATERIALIZED (
   FROM (
       SELECT owner, grant_word, name, role, acl, NULL FROM owned WHERE acl IS NOT NULL
       UNION ALL SELECT oid, 'TABLE', of, relowner, attacl, ' (' || name || ')' FROM col WHERE attacl IS NOT NULL
+      -- BEGIN RARE
       UNION ALL SELECT oid, word, name, role, attacl, format(' (%I)', attname) FROM skipped,
         LATERAL (SELECT attname, attacl FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped OFFSET 0) columns
-      WHERE word = 'TABLE' AND attacl IS NOT NULL)
-      granted(owner, grant_word, name, role, acl, columns),
+      WHERE word = 'TABLE' AND attacl IS NOT NULL
+      -- END RARE
+    ) granted(owner, grant_word, name, role, acl, columns),
     aclexplode(acl), nullif(grantor, role) delegate
   WHERE grantee <> role OR columns IS NOT NULL
   GROUP BY owner, grant_word, name, grantee, is_grantable, privilege_type = 'MAINTAIN', delegate,
     CASE WHEN delegate IS NOT NULL THEN concat(privilege_type, columns) END
+  -- BEGIN RARE
   UNION ALL
   -- From 17 on, a multirange follows its range. As with a grant, the role gains something.
   SELECT 'GRANT', y.oid, 3, 'the owner of ' || rngmultitypid::regtype,
@@ -458,6 +490,7 @@ WITH locked AS MATERIALIZED (
   SELECT 'GRANT', r.oid, 3, format('the owner of statistics %I', stxname),
     format('DO %L', format('BEGIN ALTER STATISTICS %s.%I OWNER TO %s; END', stxnamespace::regnamespace, stxname, stxowner::regrole))
   FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid WHERE stxowner <> relowner AND stxname !~ '^tidemark_stop_[0-9a-f]{32}_'
+  -- END RARE
   UNION ALL
   SELECT 'TUNING', oid, oid, 'the options of ' || name, format('ALTER TABLE %s SET (%s)', name, options) FROM rel
   WHERE relkind = 'r' AND options IS NOT NULL
@@ -546,12 +579,14 @@ WITH locked AS MATERIALIZED (
     LATERAL (SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = conkey[1] OFFSET 0) constrained
   WHERE contype = 'n' AND convalidated AND coninhcount = 0 AND NOT t.relhassubclass
     AND conname <> concat(t.relname, '_', attname, '_not_null')
+  -- BEGIN RARE
   UNION ALL
   SELECT 'TUNING', r.oid, s.oid, format('statistics %I', stxname),
     concat(
       pg_get_statisticsobjdef(s.oid),
       format('; ALTER STATISTICS %s.%I SET STATISTICS ', stxnamespace::regnamespace, stxname) || nullif(stxstattarget, -1))
   FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid WHERE stxname !~ '^tidemark_stop_[0-9a-f]{32}_'
+  -- END RARE
   UNION ALL
   SELECT CASE WHEN word IN ('INDEX', 'CONSTRAINT') THEN 'TUNING' ELSE 'COMMENT' END, owner, 0,
     'the comment on ' || name,
@@ -564,19 +599,24 @@ WITH locked AS MATERIALIZED (
     WHERE oid {chosen}
     UNION ALL SELECT 'pg_class', oid, 0, oid, word, name FROM rel
     UNION ALL SELECT 'pg_class', oid, attnum, oid, 'COLUMN', of || '.' || name FROM col
+    -- BEGIN RARE
     UNION ALL SELECT 'pg_type', oid, 0, oid, word, name FROM typ
     UNION ALL SELECT 'pg_proc', oid, 0, oid, 'ROUTINE', name FROM routine
+    -- END RARE
     UNION ALL SELECT 'pg_class', indexrelid, 0, oid, 'INDEX', indexrelid::regclass::text
     FROM rel JOIN pg_index ON indrelid = oid
     UNION ALL SELECT 'pg_constraint', c.oid, 0, r.oid, 'CONSTRAINT', format('%I ON %s', conname, name)
     FROM rel r JOIN pg_constraint c ON conrelid = r.oid
+    -- BEGIN RARE
     UNION ALL SELECT 'pg_trigger', t.oid, 0, r.oid, 'TRIGGER', format('%I ON %s', tgname, name)
     FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal
     UNION ALL SELECT 'pg_policy', p.oid, 0, r.oid, 'POLICY', format('%I ON %s', polname, name)
-    FROM rel r JOIN pg_policy p ON polrelid = r.oid)
-    described(class, oid, part, owner, word, name)
+    FROM rel r JOIN pg_policy p ON polrelid = r.oid
+    -- END RARE
+  ) described(class, oid, part, owner, word, name)
     ON (classoid, objoid, objsubid) = (class, described.oid, part)
   WHERE (word, name, description) <> ('SCHEMA', 'public', 'standard public schema')
+  -- BEGIN RARE
   UNION ALL
   SELECT 'OPERATOR_PATH', owner, 0, 'the operators of ' || name, string_agg(DISTINCT schema, ', ')
   FROM (
@@ -624,6 +664,7 @@ WITH locked AS MATERIALIZED (
         SELECT initprivs FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (attrelid, 'pg_class'::regclass, attnum)))
     detail(what, owner, class, id, part)
   WHERE id NOT IN (SELECT oid FROM foreign_to_us)
+  -- END RARE
   UNION ALL
   SELECT 'UNSUPPORTED', oid, 0, format('the %s of %s', what, name), ''
   FROM rel JOIN pg_class c USING (oid),
@@ -633,6 +674,7 @@ WITH locked AS MATERIALIZED (
         CASE WHEN relam >= 16384 THEN 'access method' END]) what
   WHERE what IS NOT NULL
   {rest}
+-- BEGIN RARE
 ), deferred(stage, owner, rank, subject, query) AS (
   -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its
   -- own.
@@ -671,6 +713,7 @@ WITH locked AS MATERIALIZED (
          FROM unnest(polroles) role)),
       p.oid)
   FROM rel r JOIN pg_policy p ON polrelid = r.oid
+-- END RARE
 )
 SELECT json_build_object(
   'busy', ARRAY(SELECT oid::int4 FROM busy WHERE oid {chosen}),
@@ -685,9 +728,12 @@ SELECT json_build_object(
     FROM (
       SELECT oid, 'SCHEMA', quote_ident(nspname), nspowner, '' FROM space WHERE oid {chosen}
       UNION ALL SELECT oid, 'RELATION', name, relowner, '' FROM rel
+      -- BEGIN RARE
       UNION ALL SELECT oid, 'TYPE', name, typowner, '' FROM typ
       UNION ALL SELECT oid, 'TYPE', rngmultitypid::regtype::text, typowner, '' FROM typ JOIN pg_range ON rngtypid = oid
-      UNION ALL SELECT oid, 'ROUTINE', bare_name, proowner, arguments FROM routine) named(owner, kind, name, role, arguments)
+      UNION ALL SELECT oid, 'ROUTINE', bare_name, proowner, arguments FROM routine
+      -- END RARE
+    ) named(owner, kind, name, role, arguments)
     ORDER BY owner, name),
   'relations', ARRAY(
     SELECT json_build_object(
@@ -757,14 +803,16 @@ SELECT json_build_object(
           AND (
             conparentid = 0
               OR r.relkind = 'r' AND (SELECT p.conrelid FROM pg_constraint p WHERE p.oid = c.conparentid) <> r.oid)
+      -- BEGIN RARE
       UNION ALL
       SELECT y.oid, 'DOMAIN', y.name, conname, pg_get_constraintdef(c.oid), convalidated, '', 0, conbin::text
       FROM typ y JOIN pg_constraint c ON contypid = y.oid WHERE contype = 'c'
       UNION ALL
       SELECT oid, 'DOMAIN', name, left(typname, 50) || '_not_null', 'CHECK (VALUE IS DISTINCT FROM NULL)', true, '', 0,
         ''
-      FROM typ WHERE typnotnull)
-      listed(owner, kind, target, name, definition, valid, index, referenced, tree)
+      FROM typ WHERE typnotnull
+      -- END RARE
+    ) listed(owner, kind, target, name, definition, valid, index, referenced, tree)
     ORDER BY target, name),
   'sequences', ARRAY(
     SELECT json_build_object(
@@ -772,6 +820,7 @@ SELECT json_build_object(
       'min', seqmin, 'max', seqmax, 'cache', seqcache, 'cycle', seqcycle, 'owned_by', coalesce(of::int4, 0),
       'identity', deptype IS NOT DISTINCT FROM 'i')
     FROM seq WHERE oid {chosen} ORDER BY oid),
+  -- BEGIN RARE
   'bindings', ARRAY(
     SELECT json_build_object(
       'owner', owner::int4, 'id', id::int4, 'kind', kind, 'name', name, 'arguments', arguments, 'result', result,
@@ -779,6 +828,7 @@ SELECT json_build_object(
     FROM (
       {bindings}) bound
     ORDER BY owner, id, kind, name, path),
+  -- END RARE
   'sequence_uses', ARRAY(
     SELECT json_build_object('owner', col.oid::int4, 'sequence', sequence::int4, 'column', name, 'type', type)
     FROM col,
@@ -801,6 +851,10 @@ SELECT json_build_object(
         WHEN stage = 'IDENTITY' THEN rank::int4
         ELSE 0 END)
     FROM (
-      SELECT *, NULL AS query FROM statement
-      UNION ALL SELECT stage, owner, rank, subject, NULL, query FROM deferred) listed
+      SELECT *, NULL::text AS query FROM statement
+      -- BEGIN RARE
+      UNION ALL SELECT stage, owner, rank, subject, NULL, query FROM deferred
+      -- END RARE
+    ) listed
     ORDER BY rank, subject, sql))::text
+WHERE {condition}

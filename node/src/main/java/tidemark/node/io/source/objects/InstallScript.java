@@ -8,6 +8,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.OwnTransactionIds;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.definitions.DefinitionPrinter;
+import tidemark.node.io.definitions.DefinitionPrinter.Extent;
 
 /**
  * Assembles the script that installs {@link SourceObjects}, from {@code install.sql} and the
@@ -78,8 +79,9 @@ final class InstallScript {
         catalog.query(
             "is-selected.sql",
             Map.of("relation", "$1", "included", "%1$L::text[]", "excluded", "%2$L::text[]"));
-    values.put("print_definitions", printingDefinitions(false));
-    values.put("print_definitions_with_rest", printingDefinitions(true));
+    values.put("print_plain_tables", printingDefinitions(Extent.PLAIN_TABLES));
+    values.put("print_definitions", printingDefinitions(Extent.OBJECTS));
+    values.put("print_definitions_with_rest", printingDefinitions(Extent.WITH_REST));
     // Joins are probes, whatever the statistics say. A hash table takes its estimated size up
     // front, within work_mem.
     values.put(
@@ -97,9 +99,9 @@ final class InstallScript {
     return catalog.query("install.sql", values);
   }
 
-  private static String printingDefinitions(boolean withRest) {
+  private static String printingDefinitions(Extent extent) {
     return Sql.literal(
         "#variable_conflict use_column\nBEGIN RETURN (%s); END"
-            .formatted(DefinitionPrinter.queryForSome(withRest)));
+            .formatted(DefinitionPrinter.queryForSome(extent)));
   }
 }

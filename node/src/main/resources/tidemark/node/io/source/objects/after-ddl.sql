@@ -24,6 +24,7 @@ DECLARE
   _roots oid[];
   _described record;
   _fresh boolean := current_setting('transaction_isolation') = 'read committed';
+  _is_new boolean;
   _installed boolean;
   _lasting boolean := true; -- It may have changed something that is not temporary.
 BEGIN
@@ -209,8 +210,12 @@ BEGIN
       PERFORM {name}.forget_identities();
     END IF;
     IF _examined <> '{}' THEN
-      -- If a table has to be prepared, it is described again afterwards.
-      FOR _round IN 1..2 LOOP
+      -- If a table has to be prepared, it is described again afterwards. A new one nearly always has to.
+      _is_new := _fresh AND tg_tag = 'CREATE TABLE' AND _examined <@ _named AND _examined <@ _exclusive;
+      IF _is_new THEN
+        PERFORM {name}.prepare(id, _installed AND pg_relation_size(id) = 0, false) FROM unnest(_examined) id;
+      END IF;
+      FOR _round IN CASE WHEN _is_new THEN 2 ELSE 1 END .. 2 LOOP
         IF _fresh THEN
           _described := {name}.describe_common(_examined, _exclusive);
         END IF;

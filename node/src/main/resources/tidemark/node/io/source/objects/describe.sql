@@ -137,16 +137,20 @@ LEFT JOIN LATERAL (
         WHERE attnotnull AND attnum <> ALL (ARRAY(
           SELECT conkey[1] FROM pg_constraint WHERE conrelid = id AND contype = 'n' AND NOT convalidated))) AS not_null,
       bool_or(own) AS own, bool_or(NOT carried) AS any_computed,
-      -- Numbers, text, times, bytea, uuid, json, inet and the commonest arrays, in the default collation.
+      -- Numbers, text, times, bytea, uuid, json, inet, the commonest arrays and enums, in the default collation.
       bool_and(
         attgenerated = '' AND attcollation IN (0, 100)
-          AND atttypid = ANY (
-            '{16,17,20,21,23,25,26,114,700,701,869,1007,1009,1015,1016,
-              1042,1043,1082,1083,1114,1184,1186,1700,2950,2951,3802}')) AS common,
+          AND (
+            atttypid = ANY (
+              '{16,17,20,21,23,25,26,114,700,701,869,1007,1009,1015,1016,
+                1042,1043,1082,1083,1114,1184,1186,1700,2950,2951,3802}')
+              OR NOT {thorough} AND c.relreplident <> 'i' AND (
+                SELECT typtype = 'e' AND NOT typnamespace::regnamespace::text ^@ 'pg_' FROM pg_type
+                WHERE oid = atttypid LIMIT 1) IS TRUE)) AS common,
       -- The catalog already has the types of the columns that the transaction did not touch.
-      CASE
-        WHEN {thorough} THEN array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
-          || string_to_array(
+      array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
+        || CASE
+          WHEN {thorough} THEN string_to_array(
             string_agg(array_to_string(collations, ' '), ' ')
               FILTER (WHERE collations <> '{}' AND (own OR NOT carried OR NOT {in_trigger})),
             ' ')::oid[] END AS types

@@ -249,7 +249,9 @@ CREATE FUNCTION {name}.report_unpublished_drops() RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS {report_unpublished_drops};
 CREATE FUNCTION {name}.report_definitions(text, text) RETURNS void
   LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS {report_definitions};
--- Most commands need only the first, whose plan is smaller.
+-- Each of these has a larger plan than the one before. The first returns NULL for what it cannot print.
+CREATE FUNCTION {name}.print_plain_tables(oid[]) RETURNS text LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp {few_rows} AS {print_plain_tables};
 CREATE FUNCTION {name}.print_definitions(oid[]) RETURNS text LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp {few_rows} AS {print_definitions};
 CREATE FUNCTION {name}.print_definitions_with_rest(oid[]) RETURNS text LANGUAGE plpgsql
@@ -290,19 +292,24 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN
   SET LOCAL {name}.caller = '';
 END $body$;
--- A session's first report spends most of its time on planning, while the user's table is locked. This does that
--- beforehand. $1 is the command's tag, and $2 the call stack. Whoever forges the setting only has it done later.
+-- A report without plans spends most of its time on planning, while the user's table is locked. This does that
+-- beforehand. A session loses the plans whenever a catalog is vacuumed or analyzed, so it is done again for the first
+-- command of each second. $1 is the command's tag, and $2 the call stack. Whoever forges the setting only has it done later.
 CREATE FUNCTION {name}.plan_reports(text, text) RETURNS void LANGUAGE plpgsql
   {settings} SET lock_timeout = '1ms' AS $body$
 BEGIN
   IF $1 = 'CREATE TABLE' AND lower(concat($2, current_query()) COLLATE "C") NOT LIKE '%partition%of%' THEN
     RETURN; -- It locks no table that is in use.
   ELSIF pg_my_temp_schema() = 0 AND concat(current_setting('{name}.own_ddl', true)) = '' THEN
-    PERFORM {name}.print_definitions('{}'), {name}.describe_common('{}', '{}'), {name}.describe_thoroughly('{}', '{}');
+    PERFORM {name}.print_plain_tables('{}'), {name}.print_definitions('{}'), {name}.describe_common('{}', '{}'),
+      {name}.describe_thoroughly('{}', '{}'), {name}.describe_types('{}');
+    IF current_setting('transaction_isolation') = 'read committed' THEN
+      PERFORM {name}.prepare(0, false, false); -- Under an old snapshot, a table that it does not find may exist.
+    END IF;
   END IF;
   RAISE SQLSTATE 'TM000'; -- Releases the locks on the catalogs.
 EXCEPTION WHEN OTHERS THEN
-  PERFORM set_config('{name}.planned', 'on', false);
+  PERFORM set_config('{name}.planned', {this_second}, false);
 END $body$;
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger
@@ -312,7 +319,7 @@ DECLARE
   schemas pg_catalog.name[];
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF (pg_catalog.current_setting('{name}.planned', true) OPERATOR(pg_catalog.=) 'on') IS NOT TRUE THEN
+  IF (pg_catalog.current_setting('{name}.planned', true) OPERATOR(pg_catalog.=) {this_second}) IS NOT TRUE THEN
     PERFORM {name}.plan_reports(tg_tag, context);
   END IF;
   IF tg_tag OPERATOR(pg_catalog.=) ANY (ARRAY['CREATE TABLE', 'DROP TABLE']) THEN

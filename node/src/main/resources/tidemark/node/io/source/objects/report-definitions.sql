@@ -207,8 +207,16 @@ BEGIN
         _body := '{}';
       ELSE
         SET LOCAL lock_timeout = '1ms';
-        _body := CASE
-          WHEN _with_rest THEN {name}.print_definitions_with_rest(_batch) ELSE {name}.print_definitions(_batch) END;
+        IF _with_rest THEN
+          _body := {name}.print_definitions_with_rest(_batch);
+        ELSIF $1 = 'sql_drop' AND current_setting('transaction_isolation') = 'read committed' THEN
+          SELECT '{}' INTO _body
+          WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY (_batch))
+            AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (_batch))
+            AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = ANY (_batch))
+            AND NOT EXISTS (SELECT FROM pg_namespace WHERE oid = ANY (_batch));
+        END IF;
+        _body := coalesce(_body, {name}.print_plain_tables(_batch), {name}.print_definitions(_batch));
         IF $2 IN ('GRANT', 'REVOKE') THEN
           _body := '{"only_privileges": true, ' || substr(_body, 2);
         END IF;
