@@ -23,7 +23,7 @@ The gate's one advantage is that it confirms nothing undecodable. Keepers have t
 | What to trim by | The logical slot, as the source shows it | The gate would need a link, and unreplicated queues can be lost above the slot |
 | A full disk | Drop the oldest WAL, go on confirming, say "unprotected" | Waiting deadlocks: the open transaction that holds the oldest WAL cannot commit. Waiting only when capture can still help would make full queues stop the bank |
 | Finding the end after a loss of power | One entry with a checksum for each sync | A header with the end dirties a second page in each sync. PostgreSQL's own segments need a parser and a known record boundary |
-| Group commit | One thread reads while another syncs | The trial asked the driver's stream what was available. Under TLS that shows only what is decrypted already, so each message would get its own sync |
+| Group commit | One thread reads while another syncs, and they take turns | The trial asked the driver's stream what was available. Under TLS that shows only what is decrypted already, so each message would get its own sync |
 | Where the tail goes | Through capture into the queues | Writing to the replica from the command would be a third way to apply, for each layout |
 | An old disk | The heartbeats that bookies have on the replica | "Counts only if it has streamed since its start" makes a promotion after a blackout impossible |
 | Too few keepers | Refuse before any fence | Promoting and then exiting with 1 cannot be taken back when the missing keeper returns |
@@ -94,7 +94,7 @@ java -cp '.build/lib/*' journal/experiments/keepers/AtTheBanksLoad.java /usr/lib
 | Keepers over those | **1.13,** 1.10, 1.08 | | 0.96, 0.94, 1.05 |
 | One standby | 3.04, 2.77, 3.02 | 11, 10, 11 | 20,563, 22,102, 22,502 |
 
-All kept the rate. **The median misses the goal of 10% in one run, and only just meets it in another.** The 0.4 to 0.6 ms were not traced. A guess is the wake-up between the thread that reads and the one that syncs, which `pg_receivewal` lacks.
+All kept the rate. The median misses the goal of 10% in one run, and only just meets it in another. But the keepers always came second, on nodes that had just been started again. [Taking turns](#in-turns-and-traced), they meet it.
 
 | The longest commit, ms (goal: 500) | |
 |---|--:|
@@ -105,6 +105,39 @@ All kept the rate. **The median misses the goal of 10% in one run, and only just
 | The queues fill up, and stay full | 59, 54, 56 |
 
 The handover was for a `tsquery`, which has a printer since. The script now takes an `isbn13`, and has not been run so.
+
+### In turns, and traced
+The same load and machine. The nodes stay up and are warm, and the ways take turns of 4 s, two each in a run. A keeper is kept out by taking its slot's name.
+`f34a7b543` has one thread that reads and one that syncs. In `f6f9897ea` the thread that receives WAL syncs it, while the other reads on (`WalPump`).
+
+```sh
+java -Drounds=2 -cp '.build/lib/*' journal/experiments/keepers/AtTheBanksLoad.java $PGBIN/pg_receivewal 25000 turns
+```
+
+| A commit's p50, ms | Before, run 1 | Before, run 2 | After, run 1, in which the host withheld cores | After, run 2 |
+|---|--:|--:|--:|--:|
+| Keepers | 4.54, 4.48 | 4.32, 4.67 | 6.11, 5.57 | 4.26, 4.51 |
+| Three `pg_receivewal` | 4.80, 6.05 | 4.16, 4.35 | 5.86, 5.86 | 4.38, 4.48 |
+| **Keepers over those** | 0.95, 0.74 | 1.04, 1.07 | **1.04, 0.95** | **0.97, 1.01** |
+| All six stream, and commits wait for the keepers | 5.92, 6.40 | 5.50, 5.28 | 7.17, 9.98 | 5.41, 5.28 |
+| The same, for `pg_receivewal` | 5.50, 5.44 | 4.70, 5.15 | 6.69, 7.20 | 4.86, 4.86 |
+
+`trace.py` recorded one receiver's system calls for 2 s in each run. The cells have the range of the medians, and then of the means, in µs.
+
+| From receipt to confirmation | Keeper, before | Keeper, after | `pg_receivewal` |
+|---|--:|--:|--:|
+| Until the write begins | 14-15; **55-63** | 12-17; **33-38** | 4; **7-10** |
+| The write, over zeros in both | 11; 15-16 | 10-12; 15-16 | 15-17; 23-25 |
+| The sync | 443-446; 534-552 | 393-488; 468-605 | 427-477; 503-609 |
+| The confirmation | 42-45; 54 | 40-45; 52-54 | 33-38; 41-44 |
+| Syncs a second, of about 14 kB | 1,300-1,328 | 1,196-1,530 | 1,154-1,426 |
+
+- **The sync is four fifths of either's cycle, and the same in both.** So neither its kind nor the filling of files explains a difference. The source sends the same number of streams in both ways.
+- **All that a keeper added was about 50 µs a cycle, and is now 30.** The JVM's pauses are within those means. Our guess, the wake-up, was the largest part, but less than a tenth of what it was to explain. On busy cores it was 184 µs, against 8.
+- The change's gain in a commit's median is below the noise of these runs.
+- **The earlier 8 to 13% did not come back,** before the change either. We infer that they were cold nodes. With all six streaming to one disk the keepers are still slower, by 9 to 11% in the last run. That was not traced.
+
+**A tail of 50 MB** of the bank's transfers, on real tables with three keepers, was promoted in **5.13, 5.12 and 4.84 s** (goal: 5). Queueing it took 1.8 to 1.9 s of that. The books equalled the source's each time. The first run is of `f34a7b543`, and the others of `f6f9897ea`, with `2500 tail` as the last arguments.
 
 ### Flat out, on loopback
 **One run** of `3ca87de0` on 32 quiet cores, with PostgreSQL 18 and fsync on. Everything shares one disk and the loopback, so no round trip between sites is in these figures.

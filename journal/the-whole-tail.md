@@ -25,7 +25,7 @@ It also met a race on real tables. A gate that had just started knew where the s
 
 ## The time
 
-A promotion paused for 0.5 s after each advance of the gate, in case frames were in flight. None follow a tail, so it no longer does. The 55 MB that took 5.2 s have not been timed again on a quiet machine.
+A promotion paused for 0.5 s after each advance of the gate, in case frames were in flight. None follow a tail, so it no longer does. 50 MB [now take 4.8 to 5.1 s](keepers.md#in-turns-and-traced) on real tables.
 
 ## Details that the manual leaves out
 
