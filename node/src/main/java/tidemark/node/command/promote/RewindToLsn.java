@@ -76,7 +76,6 @@ public final class RewindToLsn {
    */
   public List<Undone> run(boolean behindHead, boolean isLastCommit, Map<Integer, Undone> done)
       throws SQLException {
-    CatalogVersions catalogVersions = new CatalogVersions(session);
     Set<Integer> rekeyed = rekeyed();
     Catalog catalog = new CatalogRevert(session, behindHead).revertTo(lsn);
     new LastWholeRows(session).update(lsn);
