@@ -32,7 +32,7 @@ public final class CatalogTripwire {
   private static final int SMALL_CATALOGS = 4;
 
   /** With fewer, a scan costs about as much as finding out what has changed. */
-  private static final int MANY_TABLES = 1000;
+  private static final int MANY_TABLES = 200;
 
   private static final String TABLES =
       "SELECT oid::int4 FROM pg_class WHERE relkind IN ('r', 'p', 'f') AND oid >= 16384 AND relpersistence <> 't'";
