@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.WatchedSource;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.base.postgres.Session;
@@ -26,7 +26,7 @@ class OwnersAmidALookTest {
 
   @Test
   void aChangeOfOwnersBetweenThemIsNoticed() throws SQLException {
-    try (Postgres server = Servers.small(Postgres.Version.DEFAULT);
+    try (Postgres server = Postgres.start(Map.of("autovacuum", "off", "shared_buffers", "32MB"));
         WatchedSource source = WatchedSource.on(server, SCHEMA);
         Connection connection = source.database().connect()) {
       AtomicBoolean isDue = new AtomicBoolean();
