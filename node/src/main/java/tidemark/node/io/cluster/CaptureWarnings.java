@@ -2,7 +2,6 @@ package tidemark.node.io.cluster;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.handover.DecoderStatus;
@@ -63,27 +62,24 @@ public final class CaptureWarnings {
 
   private record Halt(String slot, Lsn read, String text) {}
 
-  private final AtomicReference<Messages> page = new AtomicReference<>(Messages.BLANK);
   private final Signal changed = new Signal();
   private Optional<Halt> halt = Optional.empty();
   private String ofSource = "";
   private String ofSelection = "";
+  private String obstacle = "";
+  private String resync = "";
+  private SyncProgress copying;
+  private DecoderStatus decoding = DecoderStatus.NOT_ENABLED;
+  private List<String> sequences = List.of();
+  private String definitions = "";
 
   public static Messages read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, Messages.class).orElse(Messages.BLANK);
   }
 
   public synchronized void obstacle(String text) {
-    page.updateAndGet(
-        now ->
-            new Messages(
-                text,
-                now.warning(),
-                now.resync(),
-                null,
-                now.decoding(),
-                now.sequences(),
-                now.definitions()));
+    obstacle = text;
+    copying = null;
     changed.raise();
   }
 
@@ -109,119 +105,63 @@ public final class CaptureWarnings {
             });
   }
 
-  String obstacle() {
-    return page.get().obstacle();
+  synchronized String obstacle() {
+    return obstacle;
   }
 
-  public void copying(SyncProgress progress) {
-    page.updateAndGet(
-        now ->
-            new Messages(
-                progress.toString(),
-                now.warning(),
-                now.resync(),
-                progress,
-                now.decoding(),
-                now.sequences(),
-                now.definitions()));
+  public synchronized void copying(SyncProgress progress) {
+    obstacle = progress.toString();
+    copying = progress;
     changed.raise();
   }
 
   /** Ends what {@link #copying} began, and leaves any other obstacle. */
-  public void copied() {
-    if (page.get().copying() != null) {
+  public synchronized void copied() {
+    if (copying != null) {
       obstacle("capture is opening the queues");
     }
   }
 
   public synchronized void warning(String text) {
     ofSource = text;
-    joinWarnings();
+    changed.raise();
   }
 
   /** Why the file's selection of tables is not in force; empty if it is. */
   public synchronized void selection(String text) {
     ofSelection = text;
-    joinWarnings();
-  }
-
-  private void joinWarnings() {
-    String text = (ofSource + "\n" + ofSelection).strip();
-    page.updateAndGet(
-        now ->
-            new Messages(
-                now.obstacle(),
-                text,
-                now.resync(),
-                now.copying(),
-                now.decoding(),
-                now.sequences(),
-                now.definitions()));
     changed.raise();
   }
 
-  public void resync(String text) {
-    page.updateAndGet(
-        now ->
-            new Messages(
-                now.obstacle(),
-                now.warning(),
-                text,
-                now.copying(),
-                now.decoding(),
-                now.sequences(),
-                now.definitions()));
+  public synchronized void resync(String text) {
+    resync = text;
     changed.raise();
   }
 
-  public void sequences(List<Problem> warnings) {
-    List<String> texts = warnings.stream().map(Problem::toString).toList();
-    page.updateAndGet(
-        now ->
-            new Messages(
-                now.obstacle(),
-                now.warning(),
-                now.resync(),
-                now.copying(),
-                now.decoding(),
-                texts,
-                now.definitions()));
+  public synchronized void sequences(List<Problem> warnings) {
+    sequences = warnings.stream().map(Problem::toString).toList();
     changed.raise();
   }
 
-  public void definitions(Optional<Problem> obstacle) {
-    String text = obstacle.map(Problem::toString).orElse("");
-    page.updateAndGet(
-        now ->
-            new Messages(
-                now.obstacle(),
-                now.warning(),
-                now.resync(),
-                now.copying(),
-                now.decoding(),
-                now.sequences(),
-                text));
+  public synchronized void definitions(Optional<Problem> problem) {
+    definitions = problem.map(Problem::toString).orElse("");
     changed.raise();
   }
 
-  public void decoding(DecoderStatus status) {
-    page.updateAndGet(
-        now ->
-            new Messages(
-                now.obstacle(),
-                now.warning(),
-                now.resync(),
-                now.copying(),
-                status,
-                now.sequences(),
-                now.definitions()));
+  public synchronized void decoding(DecoderStatus status) {
+    decoding = status;
     changed.raise();
+  }
+
+  private synchronized Messages messages() {
+    String warning = (ofSource + "\n" + ofSelection).strip();
+    return new Messages(obstacle, warning, resync, copying, decoding, sequences, definitions);
   }
 
   /** Only while the term lasts: the successor would never overwrite a late write. */
   public void keepWriting(Leadership leadership) throws Exception {
     for (Optional<Messages> written = Optional.empty(); ; changed.await(Long.MAX_VALUE / 2)) {
-      Messages now = page.get();
+      Messages now = messages();
       if (!written.equals(Optional.of(now))) {
         leadership.write(PATH, now);
         written = Optional.of(now);
