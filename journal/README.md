@@ -133,6 +133,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [what-can-still-be-wrong](what-can-still-be-wrong.md) | Each known loss, wrong answer and leak, with what it needs and why it stays |
 | [ddl-on-real-tables](ddl-on-real-tables.md) | Schema changes in the transaction that writes the rows, and what one costs |
 | [ddl-stalls](ddl-stalls.md) | What all commits wait for at a schema change, and the rehearsal that takes cold code out of it |
+| [triggers-under-the-lock](triggers-under-the-lock.md) | Why the source's own commits were slow beside Tidemark: plans that autovacuum had discarded were made again under the user's lock |
 | [real-partitions](real-partitions.md) | How a real table's partitions come and go without waiting for a reader |
 | [the-sources-own-objects](the-sources-own-objects.md) | Owners, keys, constraints and policies as PostgreSQL's own on real tables, made without a scan |
 | [reports-on-real-tables](reports-on-real-tables.md) | The answers and times of 34 queries, beside a standby's |
