@@ -54,9 +54,7 @@ public record PromotionChoice(boolean atLastWhole, Set<String> without) {
     choices.add(
         "To keep every commit up to %s, without these tables, add:%s"
             .formatted(received.lsn().lsn(), options(received)));
-    choices.add(
-        "Real tables do not keep the rows of a table that is left out, so dump it first."
-            + " The layout \"versions\" keeps its last whole rows under another name.");
+    choices.add("The last whole rows of a table that is left out are kept under another name.");
     return new ProblemException(
         "tables are missing at %s, the last commit that the site has"
             .formatted(received.lsn().lsn()),

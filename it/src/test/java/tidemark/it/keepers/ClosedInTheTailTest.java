@@ -31,6 +31,9 @@ class ClosedInTheTailTest {
 
       kept.promote(0, "--without-table=public.rates");
       assertThat(kept.replica().value("SELECT count(*) FROM postings")).isEqualTo("2000");
+      String rates =
+          kept.replica().value("SELECT oid::regclass FROM pg_class WHERE relname ^@ 'whole_rates'");
+      assertThat(kept.replica().rows("TABLE " + rates)).containsExactly("1");
     }
   }
 }

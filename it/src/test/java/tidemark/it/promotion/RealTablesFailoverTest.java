@@ -23,6 +23,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
 import tidemark.lab.StartsEarly;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
@@ -40,6 +41,9 @@ class RealTablesFailoverTest {
 
   private static final String FILES =
       "SELECT oid::regclass, relfilenode FROM pg_class WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace";
+
+  private static final String RESCUED =
+      "SELECT relnamespace::regnamespace || '.' || relname FROM pg_class WHERE relname ^@ 'whole_'";
 
   @SideBySide
   @Test
@@ -158,7 +162,9 @@ class RealTablesFailoverTest {
       drill.follow(
           ONE.formatted(1)
               + """
-              ; CREATE TABLE archive (id int PRIMARY KEY, v int); INSERT INTO archive VALUES (1, 1);
+              ; CREATE TYPE shelf AS ENUM ('top');
+              CREATE TABLE archive (id int PRIMARY KEY, v int, shelf shelf); INSERT INTO archive VALUES (1, 1, 'top');
+              ALTER TABLE archive ENABLE ROW LEVEL SECURITY;
               CREATE INDEX ON archive ((id + one()));
               CREATE TABLE ticks (id serial PRIMARY KEY, archived int REFERENCES archive);
               CREATE VIEW archived AS SELECT id FROM archive
@@ -168,24 +174,33 @@ class RealTablesFailoverTest {
           .first()
           .execute(
               "ALTER TABLE archive ALTER v TYPE int8 USING v + 1; " + ONE.formatted(0),
-              "INSERT INTO ticks DEFAULT VALUES");
-      assertThat(finish(cluster.command("resync", "archive"), 1)).contains("division by zero");
+              "INSERT INTO ticks DEFAULT VALUES",
+              "ALTER TABLE archive DROP shelf; DROP TYPE shelf; ALTER TABLE archive RENAME TO annals");
+      assertThat(finish(cluster.command("resync", "annals"), 1)).contains("division by zero");
       drill.serverOf(drill.first()).halt();
 
       assertThat(finish(cluster.command("promote", "--source-lost", "--yes", "--site=risk"), 1))
-          .contains("add: --at-last-whole", "add: --without-table public.archive");
+          .contains("add: --at-last-whole", "add: --without-table public.annals");
 
+      String[] without = {"promote", "--source-lost", "--yes", "--site=risk", "--without-table=public.annals"};
+      killOnceRowsAreCopied(cluster.command(without), drill.third());
       PromotionReport report =
-          promote(cluster, "--source-lost", "--site=risk", "--without-table=public.archive");
+          promote(cluster, "--source-lost", "--site=risk", "--without-table=public.annals");
       assertThat(Promotions.whatIsLeftOut(report))
-          .contains("table public.archive", "view public.archived");
+          .contains("table public.annals", "view public.archived");
+      String kept = drill.third().value(RESCUED);
+      assertThat(report.notes())
+          .anyMatch(it -> it.startsWith("The last whole rows of public.annals") && it.contains(kept));
+      assertThat(drill.third().rows("SELECT t::text FROM " + kept + " t")).containsExactly("(1,1,top)");
+      assertThat(answer(drill.third(), "keeper", "TABLE " + kept)).isEqualTo("42501");
+      assertThat(answer(drill.third(), "postgres", "SET ROLE pg_read_all_data; SELECT count(*) FROM " + kept)).isEqualTo("0");
       assertThat(
               answer(
                   drill.third(),
                   "keeper",
                   "INSERT INTO ticks DEFAULT VALUES; SELECT count(*) FROM ticks"))
           .isEqualTo("2");
-      assertThat(answer(drill.third(), "keeper", "TABLE archive")).isEqualTo("42P01");
+      assertThat(answer(drill.third(), "keeper", "TABLE annals")).isEqualTo("42P01");
 
       drill.serverOf(drill.third()).stop();
       promote(cluster, "--source-lost", "--site=replica", "--at-last-whole");
@@ -226,6 +241,11 @@ class RealTablesFailoverTest {
       }
       Drill.awaitFollowing(drill.first(), drill.second());
     }
+  }
+
+  private static void killOnceRowsAreCopied(ChildProcess promote, Database replica) {
+    Replication.eventually(() -> assertThat(replica.rows(RESCUED)).hasSize(1));
+    promote.kill();
   }
 
   @SideBySide

@@ -3,6 +3,7 @@ package tidemark.node.status;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
 /**
@@ -28,22 +30,25 @@ public record ClosedTables(
   /**
    * One closed table.
    *
+   * @param oid the source's, which stays when the name changes; null if unknown
    * @param since the time of the commit that closed it, by the source's clock; null if unknown
    * @param awaited whether the sites that wait for closed tables wait for this one
    */
   public record Table(
       String name,
+      Long oid,
       String cause,
       String reason,
       String fix,
       String sinceLsn,
       String since,
       boolean awaited) {
-    private static Table of(String name, ClosureReason closure) {
+    private static Table of(String name, int id, ClosureReason closure) {
       String reason = closure.reason();
       long seconds = closure.since().micros() / 1_000_000;
       return new Table(
           name,
+          Integer.toUnsignedLong(id),
           closure.cause().name().toLowerCase(Locale.ROOT),
           reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARACTERS)),
           closure.cause().fix(),
@@ -61,6 +66,7 @@ public record ClosedTables(
     private static Table changedAhead(String name, Lsn commit) {
       return new Table(
           name,
+          null,
           "changed_ahead",
           "The table has been changed or truncated by a commit that the site has yet to reach.",
           "Remove what the site is waiting for. The table reopens when the consistent LSN is at "
@@ -75,10 +81,23 @@ public record ClosedTables(
   /**
    * Empty if no table is closed.
    *
+   * @param catalogs whose closed tables count; a later one has the last word
    * @param ahead the tables that refuse readers until the site has reached this commit
    */
   public static Optional<ClosedTables> of(
-      Map<String, ClosureReason> closures, Map<String, Lsn> ahead, Optional<Lsn> whole) {
+      List<Catalog> catalogs, Map<String, Lsn> ahead, Optional<Lsn> whole) {
+    Map<String, ClosureReason> closures = new HashMap<>();
+    Map<String, Integer> ids = new HashMap<>();
+    for (Catalog catalog : catalogs) {
+      catalog
+          .closed()
+          .forEach(
+              (id, closure) -> {
+                String name = catalog.nameOf(id);
+                closures.put(name, closure);
+                ids.put(name, id);
+              });
+    }
     Set<String> names = new TreeSet<>(closures.keySet());
     names.addAll(ahead.keySet());
     List<Table> listed =
@@ -87,7 +106,7 @@ public record ClosedTables(
             .map(
                 name ->
                     closures.containsKey(name)
-                        ? Table.of(name, closures.get(name))
+                        ? Table.of(name, ids.get(name), closures.get(name))
                         : Table.changedAhead(name, ahead.get(name)))
             .toList();
     String wholeLsn = whole.map(Lsn::toString).orElse(null);

@@ -235,7 +235,7 @@ final class ResyncCommand implements Callable<Integer> {
         Optional<Status> now = StatusClient.ask(config);
         if (now.filter(status -> hasRead(status, asked)).isPresent()
             && ++looksSinceRead > LOOKS_UNTIL_FRESH) {
-          checkNotHeldByFailure(config, now.get(), tables);
+          checkNotHeldByFailure(now.get(), tables);
         }
         String news =
             now.map(
@@ -262,14 +262,16 @@ final class ResyncCommand implements Callable<Integer> {
     return status.gateLsn() != null && Lsn.parse(status.gateLsn()).covers(asked);
   }
 
-  /** A site that stops short of the commit which records a failure never has it in its catalog. */
-  private static void checkNotHeldByFailure(Config config, Status status, List<Integer> tables) {
-    List<String> requested = namesOf(config, tables);
+  /**
+   * A site that stops short of the commit which records a failure never has it in its catalog. It
+   * may also know the table by an older name.
+   */
+  private static void checkNotHeldByFailure(Status status, List<Integer> tables) {
     List<Problem> failures =
         status.sites().stream()
             .filter(site -> site.closed() != null && !status.gateLsn().equals(site.gateLsn()))
             .flatMap(site -> site.closed().tables().stream())
-            .filter(table -> requested.contains(table.name()) && table.needsOperator())
+            .filter(table -> table.needsOperator() && tables.contains(table.oid().intValue()))
             .map(table -> new Problem("cannot resync " + table.name(), table.reason(), table.fix()))
             .distinct()
             .toList();

@@ -23,9 +23,11 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.SourcePositionCheck;
+import tidemark.node.command.promote.convert.RescuedRows;
 import tidemark.node.io.replica.Installation;
 import tidemark.node.io.sequence.SequenceReading;
 import tidemark.node.io.source.Source;
@@ -219,21 +221,19 @@ final class ReplicationDrain {
     }
   }
 
-  /** With the reason for each. */
-  private SortedMap<String, String> awaitedTables(Status status) {
-    SortedMap<String, String> awaited = new TreeMap<>();
-    promotedSite(status).map(Status.Site::closed).stream()
+  private List<ClosedTables.Table> awaitedTables(Status status) {
+    return promotedSite(status).map(Status.Site::closed).stream()
         .flatMap(closed -> closed.tables().stream())
         .filter(ClosedTables.Table::awaited)
-        .forEach(table -> awaited.put(table.name(), table.reason()));
-    return awaited;
+        .toList();
   }
 
   /** Fails unless the operator has named all that the site waits for. Returns the next status. */
   private Status passClosedTables(Status status, PromotionChoice choice, Lsn whole)
-      throws InterruptedException {
+      throws SQLException, InterruptedException {
     Optional<Status.Site> site = promotedSite(status);
-    SortedMap<String, String> missing = awaitedTables(status);
+    SortedMap<String, String> missing = new TreeMap<>();
+    awaitedTables(status).forEach(table -> missing.put(table.name(), table.reason()));
     if (missing.isEmpty()) {
       throw new ProblemException(
           "the site waits at %s for a table that it cannot name".formatted(whole),
@@ -243,6 +243,14 @@ final class ReplicationDrain {
     choice.among(
         new PromotionChoice.Ending(new TimedLsn(gate(status), 0), missing),
         Optional.of(new PromotionChoice.Ending(new TimedLsn(whole, 0), new TreeMap<>())));
+    Session copying = reachable.best().primary().session().withNetworkTimeout(Duration.ZERO);
+    new RescuedRows(copying)
+        .copy(
+            awaitedTables(status).stream()
+                .map(table -> table.oid().intValue())
+                .collect(Collectors.toSet()),
+            listener::say);
+    copying.withNetworkTimeout(SiteServer.NETWORK_TIMEOUT);
     passesClosures = true;
     passingSite = site.orElseThrow().name();
     PauseClient.resumeForPromotion(config, passingSite);

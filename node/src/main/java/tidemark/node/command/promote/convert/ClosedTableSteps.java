@@ -68,7 +68,11 @@ final class ClosedTableSteps {
                 .formatted(table.qualifiedName(), where, common));
       }
     } else {
-      steps.note("There is no whole state of %s%s.".formatted(table.qualifiedName(), where));
+      steps.note(
+          new RescuedRows(session)
+              .of(table)
+              .map(copy -> whereRowsAre(table.qualifiedName(), copy.lsn(), copy.name()))
+              .orElse("There is no whole state of %s%s.".formatted(table.qualifiedName(), where)));
     }
     if (present != 0 && whole.filter(rows -> rows.storage() == present).isEmpty()) {
       exposeIncomplete(layout);
@@ -98,16 +102,18 @@ final class ClosedTableSteps {
       return;
     }
     steps.note(
-        "The last whole rows of %s%s, as of LSN %s, are in %s.%s.%s"
-            .formatted(
-                table,
-                gathered ? "" : where,
-                rows.lsn(),
-                schema,
-                layout.name(kind),
-                rows.lsn().equals(finalLsn)
-                    ? ""
-                    : " They lack the table's changes above that LSN, which the other tables have."));
+        whereRowsAre(table + (gathered ? "" : where), rows.lsn(), schema + "." + layout.name(kind)));
+  }
+
+  private String whereRowsAre(String table, Lsn lsn, String keptAs) {
+    return "The last whole rows of %s, as of LSN %s, are in %s.%s"
+        .formatted(
+            table,
+            lsn,
+            keptAs,
+            lsn.equals(finalLsn)
+                ? ""
+                : " They lack the table's changes above that LSN, which the other tables have.");
   }
 
   /** Someone may have dropped or replaced the storage, which closes a table too. */

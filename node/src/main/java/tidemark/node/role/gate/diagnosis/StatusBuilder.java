@@ -17,7 +17,6 @@ import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.ClosureReason;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.security.TlsIdentity;
 import tidemark.node.base.task.Retry;
@@ -271,7 +270,7 @@ public final class StatusBuilder {
     if (frontier.lsn().equals(Lsn.ZERO)) {
       return Optional.empty();
     }
-    Map<String, ClosureReason> closures = site.frontier().catalog().closuresByName();
+    List<Catalog> catalogs = new ArrayList<>(List.of(site.frontier().catalog()));
     Lsn whole = site.frontier().lastWhole().lsn();
     Catalog captured = poller.captured();
     Optional<TimedLsn> held =
@@ -280,12 +279,12 @@ public final class StatusBuilder {
                 : site.heldAt())
             .filter(frontier::covers);
     if (held.isPresent() && !site.frontier().catalog().holdsSites()) {
-      whole = closures.isEmpty() ? held.get().lsn() : whole;
-      closures.putAll(captured.closuresByName());
+      whole = site.frontier().catalog().closed().isEmpty() ? held.get().lsn() : whole;
+      catalogs.add(captured);
     }
     // A table that is closed in the initial sync has never been complete on the replica.
     boolean fromTheStart = whole.equals(Lsn.ZERO) || whole.bits() + 1 == setup.start().bits();
-    return ClosedTables.of(closures, ahead, Optional.of(whole).filter(unused -> !fromTheStart));
+    return ClosedTables.of(catalogs, ahead, Optional.of(whole).filter(unused -> !fromTheStart));
   }
 
   private List<Status.Channel> channels(
