@@ -48,7 +48,7 @@ FROM (
        JOIN pg_index ON o.oid = ANY (indclass) JOIN ({selected}) c ON c.oid = indrelid
        -- One that brings the column's type is installed with that.
        WHERE classid = 'pg_opclass'::regclass AND deptype = 'e' AND opcintype < 16384 ORDER BY 1),
-     'Run CREATE EXTENSION on each copy, with the same schema as on the source.'),
+     'Real tables get a trusted extension by themselves. Otherwise run CREATE EXTENSION on each copy, with the same schema as on the source.'),
     ('unlogged and foreign tables are not replicated',
      ARRAY(
        SELECT c.oid::regclass::text FROM ({selected}) c
