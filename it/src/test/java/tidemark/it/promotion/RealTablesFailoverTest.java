@@ -182,7 +182,9 @@ class RealTablesFailoverTest {
       assertThat(finish(cluster.command("promote", "--source-lost", "--yes", "--site=risk"), 1))
           .contains("add: --at-last-whole", "add: --without-table public.annals");
 
-      String[] without = {"promote", "--source-lost", "--yes", "--site=risk", "--without-table=public.annals"};
+      String[] without = {
+        "promote", "--source-lost", "--yes", "--site=risk", "--without-table=public.annals"
+      };
       killOnceRowsAreCopied(cluster.command(without), drill.third());
       PromotionReport report =
           promote(cluster, "--source-lost", "--site=risk", "--without-table=public.annals");
@@ -190,10 +192,17 @@ class RealTablesFailoverTest {
           .contains("table public.annals", "view public.archived");
       String kept = drill.third().value(RESCUED);
       assertThat(report.notes())
-          .anyMatch(it -> it.startsWith("The last whole rows of public.annals") && it.contains(kept));
-      assertThat(drill.third().rows("SELECT t::text FROM " + kept + " t")).containsExactly("(1,1,top)");
+          .anyMatch(
+              it -> it.startsWith("The last whole rows of public.annals") && it.contains(kept));
+      assertThat(drill.third().rows("SELECT t::text FROM " + kept + " t"))
+          .containsExactly("(1,1,top)");
       assertThat(answer(drill.third(), "keeper", "TABLE " + kept)).isEqualTo("42501");
-      assertThat(answer(drill.third(), "postgres", "SET ROLE pg_read_all_data; SELECT count(*) FROM " + kept)).isEqualTo("0");
+      assertThat(
+              answer(
+                  drill.third(),
+                  "postgres",
+                  "SET ROLE pg_read_all_data; SELECT count(*) FROM " + kept))
+          .isEqualTo("0");
       assertThat(
               answer(
                   drill.third(),

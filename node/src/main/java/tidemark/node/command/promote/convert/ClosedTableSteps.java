@@ -102,7 +102,8 @@ final class ClosedTableSteps {
       return;
     }
     steps.note(
-        whereRowsAre(table + (gathered ? "" : where), rows.lsn(), schema + "." + layout.name(kind)));
+        whereRowsAre(
+            table + (gathered ? "" : where), rows.lsn(), schema + "." + layout.name(kind)));
   }
 
   private String whereRowsAre(String table, Lsn lsn, String keptAs) {

@@ -58,8 +58,8 @@ public record RescuedRows(Session session) {
     session.execute("COMMIT");
   }
 
-  private static ProblemException failure(SQLException cause, Table table, String schema, String name)
-      throws SQLException {
+  private static ProblemException failure(
+      SQLException cause, Table table, String schema, String name) throws SQLException {
     if (Database.isUnavailable(cause)) {
       throw cause;
     }
