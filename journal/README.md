@@ -128,6 +128,8 @@ The first four take a commit from the source into the queues, and the next four 
 | [shorter-batches](shorter-batches.md) | One batch's timeline; writing before the gate, deposits, moved rows, and the locks of the WAL |
 | [dealing-jobs](dealing-jobs.md) | The extension's rate beside its prototype's, and each attempt to raise it |
 | [runs-of-keys](runs-of-keys.md) | A quicker drain: many keys in one WAL record, receiving beside the decoder, and what did not shorten the median |
+| [near-misses](near-misses.md) | The batch and a restart traced, jobs prepared two ahead, and why three nightly jobs still miss their second |
+| [a-returning-replica](a-returning-replica.md) | Not waiting for TCP after a cut |
 | [hard-cases-on-real-tables](hard-cases-on-real-tables.md) | Savepoints for a large transaction, many changed keys in a job, the round trips of DDL, and a loss of power |
 | [generations](generations.md) | Filling a table out of sight, rows behind DDL, keys that come later, and nightly work beside a standby |
 | [what-can-still-be-wrong](what-can-still-be-wrong.md) | Each known loss, wrong answer and leak, with what it needs and why it stays |
@@ -329,6 +331,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [an-independent-test-of-the-commands-on-real-tables](an-independent-test-of-the-commands-on-real-tables.md) | Promotion, switchover and export beside clients that try both databases, and with kills |
 | [an-independent-test-of-the-default-layout](an-independent-test-of-the-default-layout.md) | Which layout new, emptied, upgraded and added sites got, from the archive |
 | [an-independent-test-of-the-keepers](an-independent-test-of-the-keepers.md) | A deadlock and two false claims; two more in a second test |
+| [an-independent-test-of-what-keepers-claim](an-independent-test-of-what-keepers-claim.md) | No commit lost in 48 faults, and three ways for a setting to go uncounted |
 | [an-independent-test-of-the-sources-objects](an-independent-test-of-the-sources-objects.md) | What the owner and its readers could make of real keys, policies and sequences |
 | [an-independent-test-of-the-spare](an-independent-test-of-the-spare.md) | Takeovers amid large transactions, DDL and resyncs |
 | [an-independent-test-of-the-tail](an-independent-test-of-the-tail.md) | Rewrites in a tail, and capture on its keeper's node under faults: a promotion that could not pass a closed table |

@@ -74,7 +74,7 @@ Each ran once, on 200 tables and 1,500 transactions a second, on four starved co
 | PostgreSQL, with DDL | Two shards; two shards with a skew of 256 kB; `run` with a skew of 1 s and a cap of 8 MB |
 | The generator | A stall of 30 s with a cap of 16 MB, after which the lag was gone within a second |
 
-The bench does not watch the skew, or whether capture was throttled. **On data that is not in memory** ([`cold.py`](experiments/draining/cold.py), five million accounts, the same starved cores),
+The bench does not watch the skew, or whether capture was throttled. **On data that is not in memory** ([`cold.py`](experiments/draining/cold.py) as it then was, five million accounts, the same starved cores),
 480,000 rows took 21.2 s, 8.6 of them to start, and a standby 5.1: a ratio of 0.24, or 0.4 while running.
 
 ## Wrong guesses

@@ -75,7 +75,7 @@ If the source changes most pieces, or one index takes longer than the slot lasts
 | `create-table-as` | 2.0 | **2.51** | 0.31 | | 3.5 |
 
 No reader was refused. **Four cases miss the goal of 1 s,** each at its commit. In `purge` and `create-table-as` the source makes about 1.5 million rows a second, and the rest is written while all tables wait.
-The other two were not profiled. `set-not-null` was not run at this size.
+[The causes were measured later](near-misses.md#nightly-work), and several batches now meet it. `set-not-null` was not run at this size.
 
 ## Known limits
 

@@ -63,7 +63,7 @@ In that drain nothing moved for 4.5 s. Half of the channels, 90% and the last we
 | Schema changes | In run 2, a p99 of 977 ms of a commit's age is before capture has read it. These are probably the rolls of partitions, whose times were not recorded. Run 3 has [the work on those stalls](ddl-stalls.md) |
 | The links, in a drain | The source sends the WAL to capture, to its second reading and to its spare, and once to the standby: 235 MB/s in all. Capture's node sends each frame to two bookies and two sites, 148 MB/s at the peak, with half of its cores idle. That these rates are the tunnel's limit is inferred from the 150 MB/s of one connection |
 | A takeover | In run 2: about 0.7 s to notice, 0.3 to fence, and 1.0 until the spare's decoder goes on. Catching up takes the rest |
-| TCP's back-off, when the replica's machine returns | New connections worked at once, and the apply node's old one sent again only 26 s after the cut had begun. Keepalives end such a connection after 30 s. Not fixed: it would take a second connection that asks whether the first one's statement has arrived |
+| TCP's back-off, when the replica's machine returns | New connections worked at once, and the apply node's old one sent again only 26 s after the cut had begun. Keepalives end such a connection after 30 s. [Fixed since](a-returning-replica.md) |
 | A far site is built from the gate's node | Its tables were created twice, at five round trips each: 108 of 151 s. Run 3 has more connections for that |
 
 ## A role leaves a starved machine
