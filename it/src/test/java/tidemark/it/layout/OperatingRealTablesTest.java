@@ -209,7 +209,8 @@ class OperatingRealTablesTest {
   @Test
   void aSiteKeepsItsLayoutAndAnotherCanTakeItsPlace() {
     try (Postgres server = RealTables.startServer(Postgres.Version.V18);
-        Replication old = Replication.of(SCHEMA)) {
+        Replication old =
+            Replication.of(SCHEMA + "; ALTER TABLE history ENABLE ROW LEVEL SECURITY")) {
       LocalCluster cluster = old.cluster();
       String file = "--config=" + cluster.configFile();
       old.assertSame();

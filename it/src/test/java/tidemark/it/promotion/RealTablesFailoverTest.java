@@ -25,6 +25,7 @@ import tidemark.it.fixture.SideBySide;
 import tidemark.lab.StartsEarly;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.InjectionPoint;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.SiteLayouts;
@@ -185,7 +186,13 @@ class RealTablesFailoverTest {
       String[] without = {
         "promote", "--source-lost", "--yes", "--site=risk", "--without-table=public.annals"
       };
-      killOnceRowsAreCopied(cluster.command(without), drill.third());
+      for (String place : List.of("rows-rescued", "drained-to-the-gate")) {
+        try (InjectionPoint point = cluster.attach(place)) {
+          ChildProcess killed = cluster.command(without);
+          point.awaitReached(Replication.TIMEOUT);
+          killed.kill();
+        }
+      }
       PromotionReport report =
           promote(cluster, "--source-lost", "--site=risk", "--without-table=public.annals");
       assertThat(Promotions.whatIsLeftOut(report))
@@ -250,11 +257,6 @@ class RealTablesFailoverTest {
       }
       Drill.awaitFollowing(drill.first(), drill.second());
     }
-  }
-
-  private static void killOnceRowsAreCopied(ChildProcess promote, Database replica) {
-    Replication.eventually(() -> assertThat(replica.rows(RESCUED)).hasSize(1));
-    promote.kill();
   }
 
   @SideBySide

@@ -18,12 +18,13 @@ import tidemark.core.schema.ClosureReason;
  * The part of a {@link Status} that says which tables of a site are closed.
  *
  * @param awaited how many of them hold the sites that wait for closed tables
+ * @param awaitedOids the source's OIDs of all those, listed or not
  * @param unreplicated how many hold no site, and will not open until an operator acts
  * @param wholeLsn the last LSN at which every table was whole; null if there has been none
  * @param tables the first {@value #MAX_LISTED} of {@code count}, by name
  */
 public record ClosedTables(
-    int count, int awaited, int unreplicated, String wholeLsn, List<Table> tables) {
+    int count, int awaited, List<Long> awaitedOids, int unreplicated, String wholeLsn, List<Table> tables) {
   static final int MAX_LISTED = 100;
   private static final int MAX_REASON_CHARACTERS = 1000;
 
@@ -112,11 +113,18 @@ public record ClosedTables(
     String wholeLsn = whole.map(Lsn::toString).orElse(null);
     List<ClosureReason> unawaited =
         closures.values().stream().filter(each -> !each.hold().holds()).toList();
+    List<Long> awaited =
+        closures.keySet().stream()
+            .filter(name -> closures.get(name).hold().holds())
+            .map(name -> Integer.toUnsignedLong(ids.get(name)))
+            .sorted()
+            .toList();
     long unreplicated = unawaited.stream().filter(each -> each.cause().needsOperator()).count();
     return Optional.of(
             new ClosedTables(
                 names.size(),
-                closures.size() - unawaited.size(),
+                awaited.size(),
+                awaited,
                 (int) unreplicated,
                 wholeLsn,
                 listed))

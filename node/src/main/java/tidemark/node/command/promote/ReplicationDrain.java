@@ -24,6 +24,7 @@ import tidemark.core.schema.ClosureReason;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.base.task.Scope;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.bootstrap.setup.SourcePositionCheck;
@@ -167,6 +168,7 @@ final class ReplicationDrain {
         status = passClosedTables(status, choice, gate);
       }
     }
+    InjectionPoints.reach("drained-to-the-gate");
     awaitCopiesWithMoreTables(gate);
     List<String> notes = new ArrayList<>();
     Lsn highest =
@@ -246,11 +248,12 @@ final class ReplicationDrain {
     Session copying = reachable.best().primary().session().withNetworkTimeout(Duration.ZERO);
     new RescuedRows(copying)
         .copy(
-            awaitedTables(status).stream()
-                .map(table -> table.oid().intValue())
+            site.orElseThrow().closed().awaitedOids().stream()
+                .map(Long::intValue)
                 .collect(Collectors.toSet()),
             listener::say);
     copying.withNetworkTimeout(SiteServer.NETWORK_TIMEOUT);
+    InjectionPoints.reach("rows-rescued");
     passesClosures = true;
     passingSite = site.orElseThrow().name();
     PauseClient.resumeForPromotion(config, passingSite);

@@ -6,7 +6,7 @@ WITH objects(key, class, name, "column", owner, acl, granted) AS (
   WHERE f.object IS NOT NULL AND relkind IN ('v', 'r', 'p') OR relkind = 'v' AND relnamespace = 'tidemark'::regnamespace
   UNION ALL
   SELECT f.kind || ' ' || f.object, 'ROUTINE', routine::text, NULL, proowner, proacl, granted
-  FROM pg_proc p JOIN tidemark_data.followed f ON f.routine = p.oid
+  FROM pg_proc p JOIN tidemark_data.followed f ON f.routine = p.oid WHERE kind = 'ROUTINE' -- Others are Tidemark's, such as a table's filter.
   UNION ALL
   SELECT 'schema ' || nspname, 'SCHEMA', quote_ident(nspname), NULL, nspowner, nspacl, granted
   FROM pg_namespace LEFT JOIN tidemark_data.followed f ON f.kind = 'SCHEMA' AND f.wanted ->> 'name' = quote_ident(nspname)
