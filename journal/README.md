@@ -311,6 +311,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [postgresql-versions](postgresql-versions.md) | Testing on PostgreSQL 15 to 19 |
 | [wider-searches](wider-searches.md) | Searches that are too long for the suite |
 | [suite-time](suite-time.md) | Where the test suite spends its time |
+| [a-new-users-trial-of-real-tables](a-new-users-trial-of-real-tables.md) | The manual, followed word for word from the archive; how a promotion keeps the rows of a table that it leaves out |
 | [fresh-machine](fresh-machine.md) | A clone, the archive and an upgrade, tried by the documents alone |
 | [names](names.md) | Which words names and messages use, and which old names were kept |
 

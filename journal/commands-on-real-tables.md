@@ -26,7 +26,7 @@ There is one planner for both layouts. It leaves out what `SiteLayout.present` r
 - **The last definitions are followed first** (`FencedServer`), by the follower's own code. Otherwise the planner would need to know every way in which a replica can be behind.
 - **The access method is changed in the catalog.** The extension's method stores heap pages, so `pg_class.relam` and its row in `pg_depend` are all that differs. `ALTER TABLE SET ACCESS METHOD` would rewrite.
 - **Grants are there from the start.** On `versions` a step that fails withholds the grants that rely on it. Here they have to be taken away: `withhold_unprotected` and `withhold_carried`.
-- **A site that waits for a closed table cannot go back** to before the closing, as `versions` can. It passes the closing only when the operator has named the table in `--without-table`, since that gives up the table's last whole rows.
+- **A site that waits for a closed table cannot go back** to before the closing, as `versions` can. It passes the closing only when the operator has named the table in `--without-table`, since that empties the table. [Its rows are copied first](a-new-users-trial-of-real-tables.md#keeping-the-rows-of-a-table-that-is-left-out).
 
 Wrong guesses:
 
@@ -96,7 +96,7 @@ A promotion differs in these cases:
 
 | Case | On real tables |
 |---|---|
-| The site waits for a closed table, and the source is lost | It cannot go back, so it applies past the closing only once `--without-table` names each such table. Their last whole rows are then gone |
+| The site waits for a closed table, and the source is lost | It cannot go back, so it applies past the closing only once `--without-table` names each such table. Their last whole rows are copied first |
 | A table is being resynced on request, and the source is lost | It has its rows from before, with all changes since |
 | The site is being filled anew | It has no former state, and cannot be promoted until the sync ends |
 | The source is lost, and the definitions lack some of its DDL | Unique indexes other than the key are built again, before their table takes writes |

@@ -19,7 +19,7 @@ A small table reopens before the next reading, so its checks are held back until
 | Trust them only up to the last reading's LSN | Under load that is never the consistent LSN |
 | Resync for a unique index as for a check | An everyday `DROP INDEX CONCURRENTLY` would hold the site |
 
-**Cost.** A join on a unique column other than the key is no longer removed, nor ended at its first match. That was not measured.
+**Cost.** A join on a unique column other than the key is no longer removed, nor ended at its first match. One report that has such a join takes [2.3 to 3.2 times a standby's time](../a-new-users-trial-of-real-tables.md#the-reports-again).
 After any unseen DDL a table has no checks until its next reported DDL, and a promotion before that validates them.
 
 **What is left.** A check that is dropped with the triggers off while a walsender decodes, or in a transaction that turns them on again and runs more DDL. See [the entry on such DDL](ddl-that-the-look-at-the-catalogs-misses.md).

@@ -24,7 +24,12 @@ import tidemark.core.schema.ClosureReason;
  * @param tables the first {@value #MAX_LISTED} of {@code count}, by name
  */
 public record ClosedTables(
-    int count, int awaited, List<Long> awaitedOids, int unreplicated, String wholeLsn, List<Table> tables) {
+    int count,
+    int awaited,
+    List<Long> awaitedOids,
+    int unreplicated,
+    String wholeLsn,
+    List<Table> tables) {
   static final int MAX_LISTED = 100;
   private static final int MAX_REASON_CHARACTERS = 1000;
 
@@ -122,12 +127,7 @@ public record ClosedTables(
     long unreplicated = unawaited.stream().filter(each -> each.cause().needsOperator()).count();
     return Optional.of(
             new ClosedTables(
-                names.size(),
-                awaited.size(),
-                awaited,
-                (int) unreplicated,
-                wholeLsn,
-                listed))
+                names.size(), awaited.size(), awaited, (int) unreplicated, wholeLsn, listed))
         .filter(closed -> closed.count > 0);
   }
 
