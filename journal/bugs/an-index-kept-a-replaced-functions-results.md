@@ -2,7 +2,7 @@
 
 Fixed. Wrong answer.
 
-**Found by.** A review of [generations](../generations.md).
+**Found by.** A review of [generations](../generations.md). An independent test of the fix then found the whole rows and the domains.
 
 **How it showed.** The source changed what an indexed function computes, and reindexed. A query by the replica's index then found other rows than the source's.
 
@@ -16,7 +16,8 @@ Fixed. Wrong answer.
 | Has a body, and an operator or a setting of the database changes. Names a user's type, and a type or cast changes | The same |
 | Is being built | The build is cancelled under the table's lock. The builder records it beforehand, since the catalogs show it too late |
 | Searches text, and a dictionary has just been made like the source's | It is built again. Searches were refused until then |
-| May read a table, run `EXECUTE`, or use a carried cast | It is left out, and `tidemark.not_carried` says so. A promotion builds it |
+| Takes the whole row, and the table's columns change | It is built again |
+| May read a table, run `EXECUTE`, use a carried cast, or catch the failure of a domain's check, which Tidemark's sessions skip | It is left out, and `tidemark.not_carried` says so. A promotion builds it |
 
 The routines that name a replaced type or routine are also compiled again. The batch's session had kept a plan with the former enum, and built the new index by that.
 And the guard now lets a superuser alter a dictionary that an index uses, which the manual had told them to do.
@@ -30,7 +31,7 @@ And the guard now lets a superuser alter a dictionary that an index uses, which 
 **Wrong guesses.** A plain call from PL/pgSQL was thought to be missed too. It was covered by accident: the caller gets [a guard](../closed-books.md), which changed its digest. The index was then built a second time when the guard was lifted, which no longer happens.
 A generation was given a count of changes, so that it could drop stale indexes at its takeover. Its test passed without that: `TrustedNames` keeps the source's functions out of a generation. The code was removed, and the test stays.
 
-**Cost.** A name in a comment counts too, so an index can be built again, or left out, without need.
+**Cost.** A name in a comment counts too, and one without a schema counts in all, so an index can be built again, or left out, without need.
 
 **Not covered.** A function in C or of an extension, the settings of a role, and a function that reads the system catalogs.
 

@@ -49,6 +49,8 @@ class PlannersTrustTest {
     replica = replication.replica();
     replica.execute(WRITABLE, "CREATE ROLE bank LOGIN");
     create("first", 1);
+    eventually(
+        () -> assertThat(replication.run().log()).contains("the physical decoder takes over"));
     eventually(() -> assertThat(read(replica, "SELECT id FROM first.t")).isEqualTo("1"));
   }
 
@@ -87,7 +89,10 @@ class PlannersTrustTest {
     }
 
     String index = awaitIndex("far.by_top");
-    change(function("far.gone", "0"), "GRANT EXECUTE ON FUNCTION far.top TO pg_monitor");
+    change(
+        function("far.gone", "0"),
+        function("first.top", "0"),
+        "GRANT EXECUTE ON FUNCTION far.top TO pg_monitor");
     assertThat(awaitIndex("far.by_top")).isEqualTo(index);
     Commands.finish(replication.cluster().command("verify", "--table", "far.t"), 0);
   }
@@ -149,8 +154,36 @@ class PlannersTrustTest {
     assertFound("opaque", "opaque.rated(n)", "from a table");
     replication.awaitRows(
         replica,
-        "SELECT name FROM tidemark.not_carried WHERE reason ~ 'may read a table or put SQL together'",
+        "SELECT name FROM tidemark.not_carried WHERE name ^@ 'opaque' AND reason ~ 'may read a table'",
         "opaque.t");
+  }
+
+  @Test
+  void anIndexOnAWholeRowFollowsItsColumns() throws SQLException {
+    create("whole", 50);
+    change(
+        "CREATE FUNCTION whole.top(r whole.t) RETURNS int IMMUTABLE LANGUAGE plpgsql AS"
+            + " $$ BEGIN RETURN r.id + (SELECT sum(length(k)) FROM jsonb_object_keys(to_jsonb(r)) k); END $$",
+        "CREATE INDEX by_row ON whole.t (whole.top(t))");
+    for (String step : List.of("ADD more int", "RENAME more TO m", "DROP m")) {
+      awaitIndex("whole.by_row");
+      change("ALTER TABLE whole.t " + step);
+      assertFound("whole", "whole.top(t)", step);
+    }
+    awaitIndex("whole.by_row");
+  }
+
+  @Test
+  void anIndexThatTriesADomainIsLeftOut() throws SQLException {
+    create("tried", 50);
+    change(
+        "CREATE DOMAIN tried.small AS int CHECK (VALUE < 45)",
+        "CREATE FUNCTION tried.top(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS"
+            + " $$ BEGIN RETURN n::tried.small; EXCEPTION WHEN check_violation THEN RETURN 20; END $$",
+        "CREATE INDEX by_top ON tried.t (tried.top(n))");
+    assertFound("tried", "tried.top(n)", "at first");
+    change("ALTER DOMAIN tried.small ADD CHECK (VALUE < 40)");
+    assertFound("tried", "tried.top(n)", "narrowed");
   }
 
   /** The source ceases to enforce it, and then waits for a reader before any trigger fires. */

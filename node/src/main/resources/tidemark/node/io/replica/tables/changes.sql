@@ -82,6 +82,7 @@ BEGIN
     PERFORM tidemark_data.run_unscanned(ARRAY[altered]::oid[], format('ALTER TABLE %s %s', altered, action));
   ELSE
     EXECUTE format('ALTER TABLE %s %s', altered, action);
+    PERFORM tidemark_data.unbuild_row_indexes(altered);
   END IF;
   PERFORM tidemark_data.mark_changed(altered);
 END $$;

@@ -18,6 +18,12 @@ BEGIN
     UNION SELECT replace(regexp_split_to_table(code COLLATE "C", '(?<!")"(?!")'), '""', '"')::name);
 END $$;
 
+-- Those among them that may be in any schema: all but s.f(, and s.f' as in a guard's message. r.f can call any f(r).
+CREATE FUNCTION tidemark_data.bare_names_in(code text) RETURNS name[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN tidemark_data.names_in(regexp_replace(code COLLATE "C", '[.]("\w+"|\w+)[('']', ' ', 'g'));
+END $$;
+
 -- Whether a routine with these names in it may handle a value of a user's type.
 CREATE FUNCTION tidemark_data.names_own_type(names name[]) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
@@ -31,9 +37,11 @@ BEGIN
     SELECT 0::oid, code COLLATE "C"
     UNION
     SELECT p.oid, CASE prokind WHEN 'a' THEN quote_ident(proname) ELSE pg_get_functiondef(p.oid) END COLLATE "C"
-    FROM reached, tidemark_data.names_in(printed) names,
+    FROM reached, tidemark_data.names_in(printed) names, tidemark_data.bare_names_in(printed) bare,
       LATERAL (
-        SELECT oid FROM pg_proc WHERE proname = ANY (names) AND pronamespace NOT IN ('tidemark'::regnamespace, 'tidemark_data'::regnamespace)
+        SELECT oid FROM pg_proc
+        WHERE proname = ANY (names) AND pronamespace NOT IN ('tidemark'::regnamespace, 'tidemark_data'::regnamespace)
+          AND (proname = ANY (bare) OR (SELECT nspname FROM pg_namespace n WHERE n.oid = pronamespace) = ANY (names))
         UNION SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(printed, oprname) > 0
         UNION SELECT castfunc FROM pg_cast
         WHERE oid >= 16384 AND routine <> 0 AND (greatest(castsource, casttarget) < 16384 OR tidemark_data.names_own_type(names))
@@ -58,18 +66,31 @@ BEGIN
           AND relnamespace::regnamespace::text !~ '^(tidemark(_data|_retired_.*)?|pg_temp_.*)$'));
 END $$;
 
--- Whether one of the source's indexes is held back for that reason. One with a single parenthesis has no expression.
-CREATE FUNCTION tidemark_data.is_unfit_index(p tidemark_data.part) RETURNS bool LANGUAGE plpgsql AS $$
+-- Whether it may catch the failure of a domain's check, which Tidemark's sessions skip (hooks.sql).
+CREATE FUNCTION tidemark_data.may_try_a_domain(code text) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN CASE WHEN p.kind = 'INDEX' AND p.definition LIKE '%(%(%' THEN tidemark_data.may_read_tables(p.definition) ELSE false END;
+  RETURN (
+      SELECT bool_or(body COLLATE "C" ~* '(?<!raise\s)\mexception\M|\mpg_input_|\mon\s+error\M|\mjson_(value|query|table)\M|_valid\M')
+        AND bool_or(tidemark_data.names_own_type(tidemark_data.names_in(body)))
+      FROM tidemark_data.reached_code(code)) IS TRUE
+    AND EXISTS (SELECT FROM pg_type WHERE oid >= 16384 AND typtype = 'd');
 END $$;
 
--- Whether a change to an object can change what some text computes. "names" are a routine's, before and after.
+-- Whether one of the source's indexes is held back for either reason. One with a single parenthesis has no expression.
+CREATE FUNCTION tidemark_data.is_unfit_index(p tidemark_data.part) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN CASE WHEN p.kind = 'INDEX' AND p.definition LIKE '%(%(%'
+    THEN tidemark_data.may_read_tables(p.definition) OR tidemark_data.may_try_a_domain(p.definition) ELSE false END;
+END $$;
+
+-- Whether a change to an object can change what some text computes. "names" are a routine's before and after, and then its schema's.
 CREATE FUNCTION tidemark_data.may_compute_otherwise(code text, kind text, names name[]) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
   RETURN tidemark_data.may_read_tables(code) OR EXISTS (
     SELECT FROM tidemark_data.reached_code(code), tidemark_data.names_in(body) used
-    WHERE CASE kind WHEN 'ROUTINE' THEN used && names ELSE kind NOT IN ('TYPE', 'CAST') OR tidemark_data.names_own_type(used) END);
+    WHERE CASE kind
+      WHEN 'ROUTINE' THEN used && names[1:2] AND (used && names[3:4] OR tidemark_data.bare_names_in(body) && names[1:2])
+      ELSE kind NOT IN ('TYPE', 'CAST') OR tidemark_data.names_own_type(used) END);
 END $$;
 
 -- The indexes of replicated tables that such a change concerns, valid or not.
@@ -85,6 +106,15 @@ BEGIN
         AND refobjid <> 'tidemark_data.row_hash'::regproc
       GROUP BY refclassid, refobjid OFFSET 0) used
     WHERE tidemark_data.may_compute_otherwise((pg_identify_object(refclassid, refobjid, 0)).identity, kind, names)));
+END $$;
+
+-- For a table whose columns have changed, and with them what a function gets that takes its whole row.
+CREATE FUNCTION tidemark_data.unbuild_row_indexes(top oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM tidemark_data.unbuild_index(index) FROM unnest(ARRAY(
+    WITH RECURSIVE below(member) AS (SELECT top UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = member)
+    SELECT indexrelid FROM below JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid
+    WHERE relkind = 'i' AND indisvalid AND strpos(concat(indexprs, indpred), ' :varattno 0 ') > 0)) index;
 END $$;
 
 -- For RealIndexBuilder. The lock orders it before or after any change of code.
@@ -123,8 +153,8 @@ BEGIN
   IF old.code IS NULL AND (old.kind IN ('TYPE', 'SETTINGS') OR new.adopted IS NOT NULL OR (SELECT mark = '' FROM tidemark_data.following)) THEN
     RETURN NULL;
   ELSIF old.kind IN ('ROUTINE', 'TYPE') THEN
-    names := ARRAY[(parse_ident(old.made_name))[2], (parse_ident(new.made_name))[2]];
-    PERFORM tidemark_data.recompile_naming(names)
+    names := ARRAY[(parse_ident(old.made_name))[2], (parse_ident(new.made_name))[2], (parse_ident(old.made_name))[1], (parse_ident(new.made_name))[1]];
+    PERFORM tidemark_data.recompile_naming(names[1:2])
     WHERE old.kind = 'TYPE' OR (old.routine, old.made_name) IS DISTINCT FROM (new.routine, new.made_name);
   END IF;
   PERFORM tidemark_data.end_index_builds(holder) FROM unnest(ARRAY(

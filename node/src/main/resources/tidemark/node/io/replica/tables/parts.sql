@@ -82,7 +82,7 @@ DECLARE
   stranger text;
 BEGIN
   IF tidemark_data.is_unfit_index(p) THEN
-    RAISE 'a function of it may read a table or put SQL together, so nothing tells when its entries are out of date';
+    RAISE 'a function of it may read a table or put SQL together, or try a value against a domain, so its entries could differ from the source''s';
   ELSIF cardinality(p.mentions) = 0 THEN
     RETURN;
   END IF;
