@@ -320,6 +320,7 @@ The first four take a commit from the source into the queues, and the next four 
 |---|---|
 | [a-reading-of-spares-keepers-and-commands](a-reading-of-spares-keepers-and-commands.md) | A review by reading: two faults of the keepers, two lesser ones, and what holds |
 | [a-reading-of-the-keepers](a-reading-of-the-keepers.md) | All of their code, by someone who wrote none of it: what was suspected, and holds |
+| [a-reading-of-the-last-fixes](a-reading-of-the-last-fixes.md) | The guards, the triggers, the keepers and their tests: a loss at a promotion, races in new tests, and what holds |
 | [a-reading-of-wide-schemas-and-new-storage](a-reading-of-wide-schemas-and-new-storage.md) | A review by reading: a grant and a change of owners that a look can miss, and what holds |
 | [an-independent-review-of-the-default-path](an-independent-review-of-the-default-path.md) | A second reading of capture's batches, of the fixes of leaks, and of the changed tests: what it found, and which tests became laxer |
 | [an-independent-test-of-captures-start-and-huge-rows](an-independent-test-of-captures-start-and-huge-rows.md) | The archive of classes, the flush in one write, and rows whose values wait in a file |

@@ -128,3 +128,27 @@ All but the last are mended as that reader proposed, except that `SlotLostInSync
 ## A sum of files that lost one
 `TodaysDefinitionsTest.atACutoff` failed once in a whole run. To show that no table is rewritten, it compared the sum of all storage tables' file numbers, and that had *fallen* by one such number. A rewrite raises it, so a table had gone.
 We infer that it was the former storage of `books`, which an earlier step had had resynced five seconds before. The test now requires each file to be one from before, and the two tables concerned to be among them. Someone else has read that: it is as strict for rewrites.
+
+## The changes from `dad63d284` to `e00e1469d`
+Someone who had written none of them read every hunk that removes or alters a line of a test or fixture. Nothing was run. No test was deleted. Of the promise check, only the judge and the list of lines that exist nowhere any more were read.
+[The reading](a-reading-of-the-last-fixes.md) has the races.
+
+| Test | Change | Outcome |
+|---|---|---|
+| `DisasterTest` | 200 to 1,200 transfers come before the fault again | Stricter: it undoes the lighter load above |
+| `KeeperTest` | The deadlocks and the failover run in both layouts again, and three tests have further steps | Stricter. One ends with an assumption of PostgreSQL 17, after all its former assertions |
+| `KeeperSimulation`, the faults | Disks are now replaced after a restore too, and a source is restored beside empty disks | Stricter. But no disk is replaced while a slot has been advanced by hand: **that pair is no longer drawn** |
+| The same, the rules | A keeper without a slot may drop WAL. A commit that no disk has is given up if capture has warned | Both excuse only what the new faults bring. The former restore needed a slot and a whole disk on each keeper |
+| The same, exemptions | A commit may be missing only if its exemption began after the last look, where it was any that no keeper saw | Stricter |
+| `GuardTest` | A further schema, and further refusals | Stricter |
+| `RealTablesFailoverTest` | The table that is left out is renamed, has row security and loses a type. The command is killed twice | Stricter. The former assertions stay, under the new name |
+| `ClosedInTheTailTest`, `OperatingRealTablesTest` | They read the rows that were kept, and have row security | Stricter |
+| `SourcesObjectsTest.aPlanThatCountedOnUniquenessDoesNotOutliveIt` | None | **It now proves less,** since no plan counts on that index in the first place. `PlannersTrustTest` asserts that |
+| `BatchesTest`, `CommandsOnRealTablesTest` | The clean-up does nothing if the class has not started | As strict: a failed start fails the class |
+| `DatabaseAccessTest` | Two blocks of the manual have changed places | As strict. All three still run |
+| `ArchiveTest`, `AlertsTest`, `PartitionsTest`, `PatchedVersionsTest`, `StoredJsonTest`, `NewQueuesTest` | They follow a moved page, class or method | As strict |
+| `SyntheticCatalogs` and four tests of the decoder | `pg_class` has `relchecks` too | As strict |
+| `Replication`, `PlannedPromotions`, the simulation's `Queue` and `ReadsNeverGoBack` | Five methods are gone | Nothing called them |
+| `layout-8.txt`, `json-8.txt` | Another order, and the fields of `UnvouchedSessions` | As strict. The records of the released formats keep all but a comment's path |
+| `known-issues/run.py` | An open bug may be linked from `docs/known-issues.md` | Laxer in form only: the list has moved there |
+| The promise check's judge | Rules have moved to other files. Promise 21, of a cluster that loses one machine, no longer holds for the one named `replica` | As strict for the older passes. Only a cluster with a single replica has that machine, and readers cannot do without it |
