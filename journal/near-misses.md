@@ -76,6 +76,7 @@ From the queues, with `core` from the generator at `--size 0.5`, the two took tu
 | And with the waits | 2,030 | **2,097** |
 
 **So it gains 3%, and not the 6 that the waits had.** Writing was slower by as much as two such samples may differ, so even that is uncertain. The drain of 20 million rows was not repeated for this entry.
+A backlog of 5.8 million rows of `bank` passed through a `run` with a heap of 512 MB.
 
 Reading that code showed a fault. Each planned batch lets the next be twice as large, and planning ahead thus undid the halving after a failure: in a backlog a batch never fell below a quarter. After a failure nothing is planned ahead now, until a batch commits. That has no test.
 
@@ -101,7 +102,7 @@ The fourth transaction had no leader. A leader costs two connections, and only w
 Staging through the workers, and handing chunks to the early leader in memory, would remove the first two. The job's format has no binary values, and that was not built.
 
 ## Goals that had no figure
-These two ran on five cores of a busy machine, at a reduced size.
+These ran on a few cores of a busy machine, at a reduced size.
 
 **A day.** `bench --day --workload core --size 0.05 --rate 2500 --seconds 300 --time 0.1 --readers 10,1,1 --hold 100` is a tenth of the load for a sixth of the time, from the generator. None of 65,710 reads was wrong or refused.
 
@@ -111,7 +112,8 @@ These two ran on five cores of a busy machine, at a reduced size.
 | Peak memory of apply; of capture, MB | 324; 407 | 969; 411 | 969; 980 | 969; 980 | 969; 980 |
 | The replica's data, MB | 81 | 334 | 459 | 540 | 583 |
 
-Lag and memory are flat, and the worst lag was 0.22 s but for the planned stall. The data grew by 3 MB a second while the old snapshot was held, and by a steady 1.1 after it. The workload appends rows, and **dead rows were not counted, so flat bloat is not shown.**
+Lag and memory are flat, and the worst lag was 0.22 s but for the planned stall. The data grew by 3 MB a second while the old snapshot was held, and by a steady 1.1 after it. The workload appends rows, so a second run counted the dead ones: 600 transactions a second at `--size 0.02`, for 360 s, with a snapshot of 60 s.
+Once that snapshot had ended, `accounts` stayed at 5,384 kB through 84,000 updates, and Tidemark's own tables at 25 MB. Dead rows stayed between 15,000 and 58,000, while the live ones grew from 186,000 to 616,000. **So bloat is flat, at a fortieth of the load.**
 
 **Data beyond memory.** [`cold.py`](experiments/draining/cold.py) has five million accounts, uniform keys and 64 MB of buffers, and drops the files from the kernel's cache five times a second.
 

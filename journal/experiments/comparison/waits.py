@@ -4,7 +4,7 @@
     waits.py LABEL [OPTION OF ./tidemark bench]...
 
 A line covers 6 s: MB of WAL a second, cores (computing/kernel/on disk/idle/stolen), dirty MB, and the mean number of sessions in each state.
-It needs psql in /opt/pg/18/bin. KEEP names a folder that gets the nodes' logs.
+It needs psql on the PATH. KEEP names a folder that gets the nodes' logs.
 """
 import collections
 import contextlib
@@ -29,7 +29,7 @@ def machine() -> list[float]:
 
 
 def follow(port: str, host: str, lines: list[str]) -> None:
-    psql = subprocess.Popen(["/opt/pg/18/bin/psql", "-XAtq", "-h", host, "-p", port, "-U", "postgres"], text=True,
+    psql = subprocess.Popen(["psql", "-XAtq", "-h", host, "-p", port, "-U", "postgres"], text=True,
                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     assert psql.stdin and psql.stdout
     psql.stdin.write(QUERY)
