@@ -71,12 +71,12 @@ Of 3.6 s for 365 partitions, printing has 1.0, describing 0.5, those locks 0.45 
 | From the commit until capture's look begins | 22 | 41 |
 | The look. The owners take 9 to 12 of it at midnight, and comparing 8 to 13 | 35 | 38, and 40 for the later rolls |
 | The new catalog with ZooKeeper, and passing on the commits that were held | 54 | 15, 30 |
-| The script on the replica, of which Java has a third to a half | 41 | 45, 23, 22 |
+| The script on the replica, of which Java has a quarter to two thirds | 41 | 45, 23, 22 |
 | The definitions on the replica | 67 | 20, 18 |
 | Rows between these | 19 | About 70 |
 | **The worst lag in the trace** | **284** | **243** |
 
-All of these are in series. The leader's backend runs [some 460 statements for a roll](ddl-stalls.md), and the largest is `CREATE TABLE` itself, with 8%. The migration's definitions take 15 ms when their plans are there.
+All of these are in series. The leader's backend runs [some 460 statements for a roll](ddl-stalls.md), and the largest is `CREATE TABLE` itself, with 8%. A second new column costs that backend a third of the first, since it has its plans.
 Under the load every step takes two to three times as long as on idle cores. To halve the stalls, the replica would have to make a change beside the rows that follow it, and capture would have to let those pass before its look.
 
 
