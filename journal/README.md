@@ -337,6 +337,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [an-independent-test-of-what-keepers-claim](an-independent-test-of-what-keepers-claim.md) | No commit lost in 48 faults, and three ways for a setting to go uncounted |
 | [an-independent-test-of-the-sources-objects](an-independent-test-of-the-sources-objects.md) | What the owner and its readers could make of real keys, policies and sequences |
 | [an-independent-test-of-the-spare](an-independent-test-of-the-spare.md) | Takeovers amid large transactions, DDL and resyncs |
+| [an-independent-test-of-jobs-ahead](an-independent-test-of-jobs-ahead.md) | Kills amid a backlog, eight large transactions and cuts: no wrong read, but too few connections counted |
 | [an-independent-test-of-the-tail](an-independent-test-of-the-tail.md) | Rewrites in a tail, and capture on its keeper's node under faults: a promotion that could not pass a closed table |
 | [an-independent-test-of-wide-schemas](an-independent-test-of-wide-schemas.md) | Kills amid a wide sync, unreported DDL, grants on all tables, changes of the selection, and sequences that leap |
 

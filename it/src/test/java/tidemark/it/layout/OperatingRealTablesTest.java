@@ -207,6 +207,22 @@ class OperatingRealTablesTest {
 
   @SideBySide
   @Test
+  void aServerWithFewConnectionsGetsAWarning() throws SQLException {
+    String warning = "the replica has few connections for its readers";
+    try (Postgres few = Postgres.start(Map.of("shared_buffers", "32MB", "max_connections", "30"));
+        Connection toFew = few.database("postgres").connect();
+        Connection toUsual = Servers.newDatabase().connect()) {
+      assertThat(new TablesLayout().advice(new Session(toFew)))
+          .map(Problem::message)
+          .contains(warning);
+      assertThat(new TablesLayout().advice(new Session(toUsual)))
+          .map(Problem::message)
+          .doesNotContain(warning);
+    }
+  }
+
+  @SideBySide
+  @Test
   void aSiteKeepsItsLayoutAndAnotherCanTakeItsPlace() {
     try (Postgres server = RealTables.startServer(Postgres.Version.V18);
         Replication old =

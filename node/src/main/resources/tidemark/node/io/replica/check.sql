@@ -27,5 +27,5 @@ FROM (
        'Drop the publication, and create it after a promotion.'),
       (free < needed, 'the replica has too few free connections',
        format('The server has %s free, and Tidemark needs %s.', free, needed),
-       'Raise max_connections, or lower "connections" under [apply].')) checks(failed, message, detail, hint)
+       'Raise max_connections. With row versions, you can lower "connections" under [apply] instead.')) checks(failed, message, detail, hint)
 WHERE failed
