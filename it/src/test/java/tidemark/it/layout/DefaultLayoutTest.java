@@ -35,6 +35,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.SiteLayouts;
 import tidemark.lab.rig.Wait;
+import tidemark.node.Json;
 import tidemark.node.base.config.Layout;
 
 /** Which layout a site gets if the configuration names none, and that it then keeps it. */
@@ -162,6 +163,30 @@ class DefaultLayoutTest {
         }
         assertThat(reading.get()).isEqualTo(400);
         assertThat(finish(cluster.command("cutoff", "list"), 2)).contains("layout = \"versions\"");
+      }
+    }
+  }
+
+  /** Sites that differ in their shards are filled from one reading of the source. */
+  @SideBySide
+  @Test
+  void oneFirstSyncFillsSitesOfBothLayouts() {
+    try (Postgres server = RealTables.startServer(Postgres.Version.V18)) {
+      Database head = Servers.newDatabase();
+      List<List<String>> shards =
+          Stream.generate(() -> List.of(Servers.newDatabase().uri())).limit(2).toList();
+      try (Replication both =
+          Replication.between(
+              newSource(),
+              server.createDatabase("replica"),
+              cluster ->
+                  cluster
+                      .set("sites.wide.heads", Json.write(List.of(head.uri())))
+                      .set("sites.wide.shards", Json.write(shards)))) {
+        both.assertSame();
+        both.awaitRows(head, SUM, "100");
+        assertThat(SiteLayouts.of(both.replica())).isEqualTo(Layout.TABLES);
+        assertThat(both.run().log()).doesNotContain("closed public.items");
       }
     }
   }

@@ -77,6 +77,11 @@ public final class CopyLoader {
       return rows;
     }
 
+    /** See {@link SiteLayout#tagsLoadedRows}. The sites of one sync may differ in that. */
+    boolean takesTags() {
+      return layout.tagsLoadedRows();
+    }
+
     /** Commits, and returns the number of rows. */
     public long finish() throws SQLException {
       long count = rows.endCopy();

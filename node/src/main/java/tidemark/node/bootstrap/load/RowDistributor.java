@@ -1,7 +1,6 @@
 package tidemark.node.bootstrap.load;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,16 +16,15 @@ import tidemark.node.base.postgres.CopyText;
 import tidemark.node.io.source.Source;
 
 /**
- * Takes the rows of a piece, and passes each, with its tag, to the shards that hold its channel.
+ * Takes the rows of a piece, and passes each to the shards that hold its channel. It has its tag for those whose layout keeps one.
  */
 final class RowDistributor implements Source.Rows {
 
   private final Router.Route route;
   private final FinishedPieces.PieceId piece;
   private final Shard[] shards;
-  private final OutputStream[] outputs;
+  private final CopyLoader.Load[] loads;
   private final BitSet places;
-  private final boolean tagsRows;
 
   /** Whether every shard here holds the whole table, so that no key need be looked at. */
   private final boolean undivided;
@@ -41,14 +39,12 @@ final class RowDistributor implements Source.Rows {
       Router.Route route,
       FinishedPieces.PieceId piece,
       Map<Shard, CopyLoader.Load> loads,
-      BitSet places,
-      boolean tagsRows) {
-    this.tagsRows = tagsRows;
+      BitSet places) {
     this.route = route;
     this.piece = piece;
     this.places = places;
     shards = loads.keySet().toArray(Shard[]::new);
-    outputs = loads.values().stream().map(CopyLoader.Load::rows).toArray(OutputStream[]::new);
+    this.loads = loads.values().toArray(CopyLoader.Load[]::new);
     undivided = loads.keySet().stream().allMatch(s -> route.slices().stream().allMatch(s::holds));
     hashed = Arrays.stream(PartitionHash.hashedColumns(route.table())).sorted().toArray();
     values = new ArrayList<>(Collections.nCopies(route.table().columns().size(), Optional.empty()));
@@ -58,12 +54,13 @@ final class RowDistributor implements Source.Rows {
   public void take(int place, byte[] bytes, int from, int to) throws IOException {
     rows++;
     places.set(place);
-    int start = writeEnding(piece.tag(place));
+    int tagged = writeEnding(piece.tag(place));
     int channel = undivided ? route.slices().get(0) : channel(bytes, from, to);
     for (int i = 0; i < shards.length; i++) {
       if (shards[i].holds(channel)) {
-        outputs[i].write(bytes, from, to - from);
-        outputs[i].write(ending, start, ending.length - start);
+        int start = loads[i].takesTags() ? tagged : ending.length - 1;
+        loads[i].rows().write(bytes, from, to - from);
+        loads[i].rows().write(ending, start, ending.length - start);
       }
     }
   }
@@ -76,9 +73,6 @@ final class RowDistributor implements Source.Rows {
   private int writeEnding(long tag) {
     int at = ending.length;
     ending[--at] = '\n';
-    if (!tagsRows) {
-      return at;
-    }
     for (long rest = -tag; rest > 0; rest /= 10) {
       ending[--at] = (byte) ('0' + rest % 10);
     }

@@ -279,8 +279,7 @@ final class TableSync {
           group.getValue(),
           target -> () -> loads.put(target.shard(), target.loader().beginTagged(table())));
       RowDistributor distributor =
-          new RowDistributor(
-              route, name, loads, places, targets.get(0).loader().layout().tagsLoadedRows());
+          new RowDistributor(route, name, loads, places);
       try {
         snapshot.read(table(), piece, group.getKey(), distributor);
       } catch (SQLException e) {
