@@ -630,6 +630,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A frozen gate's collector blocked every schema change](a-frozen-gates-collector-blocked-every-schema-change.md) |
 | Stop | [A promotion left out indexes that real tables had in part](a-promotion-left-out-indexes-that-real-tables-had-in-part.md) |
 | Stop | [A reading of the definitions refused readers for a change that had long been published](a-late-reading-refused-readers-again.md) |
+| Stop | [A user's DDL failed while a promotion of real tables removed Tidemark's schema](ddl-failed-while-a-promotion-tidied.md) |
 | Stop | [One sync gave sites of both layouts the rows of the first](a-sync-gave-both-layouts-the-rows-of-one.md) |
 | Stop | [A restarted replica kept writers from the primary](a-restarted-replica-kept-writers-from-the-primary.md) |
 | Stop | [A worker was refused a function inside a savepoint](a-worker-was-refused-a-function-inside-a-savepoint.md) |

@@ -18,10 +18,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.PlannedPromotions;
+import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.SideBySide;
 import tidemark.it.fixture.Tools;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.InjectionPoint;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.base.config.Layout;
@@ -97,6 +99,28 @@ class OrdinaryOwnerTest {
       drill.switchOver();
       assertThat(answer(second, "keeper", "TABLE moods")).isEqualTo("calm");
       assertThat(answer(second, "keeper", "CREATE SCHEMA own")).isEmpty();
+    }
+  }
+
+  /** The open transaction stands for the promotion's last steps, which drop that schema. */
+  @SideBySide
+  @Test
+  void onceRealTablesTakeWritesNoDdlReadsTidemarksSchema() throws SQLException {
+    try (Drill drill = new Drill(List.of(Layout.TABLES, Layout.TABLES), RELEASE, RELEASE)) {
+      drill.follow(BOOKS);
+      ChildProcess over;
+      try (InjectionPoint point = drill.cluster().attach("before-tidying")) {
+        over = drill.beginSwitchover();
+        point.awaitReached(Replication.TIMEOUT);
+        try (OpenTransaction removing =
+            OpenTransaction.on(
+                drill.second(), "BEGIN; ALTER VIEW tidemark_data.freed_names RENAME TO gone")) {
+          String ddl = "SET lock_timeout = '10s'; CREATE VIEW note AS SELECT; DROP VIEW note";
+          assertThat(answer(drill.second(), "keeper", ddl)).isEmpty();
+          removing.execute("ROLLBACK");
+        }
+      }
+      finish(over, 0);
     }
   }
 

@@ -16,7 +16,8 @@ import tidemark.node.base.postgres.CopyText;
 import tidemark.node.io.source.Source;
 
 /**
- * Takes the rows of a piece, and passes each to the shards that hold its channel. It has its tag for those whose layout keeps one.
+ * Takes the rows of a piece, and passes each to the shards that hold its channel. It has its tag
+ * for those whose layout keeps one.
  */
 final class RowDistributor implements Source.Rows {
 

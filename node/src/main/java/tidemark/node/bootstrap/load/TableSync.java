@@ -278,8 +278,7 @@ final class TableSync {
           scope,
           group.getValue(),
           target -> () -> loads.put(target.shard(), target.loader().beginTagged(table())));
-      RowDistributor distributor =
-          new RowDistributor(route, name, loads, places);
+      RowDistributor distributor = new RowDistributor(route, name, loads, places);
       try {
         snapshot.read(table(), piece, group.getKey(), distributor);
       } catch (SQLException e) {

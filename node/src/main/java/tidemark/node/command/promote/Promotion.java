@@ -13,6 +13,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.DatabaseSettings;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.InjectionPoints;
 import tidemark.node.base.task.Scope;
 import tidemark.node.command.promote.Preparation.Drained;
 import tidemark.node.command.promote.contents.ContentsCopy;
@@ -70,6 +71,7 @@ public final class Promotion {
   /** Ends a promotion that {@link PromotionHooks#tidiesLater}. Returns all that it has left out. */
   public static List<PromotionReport.LeftOut> tidy(DatabaseUri promoted, ProgressListener listener)
       throws Exception {
+    InjectionPoints.reach("before-tidying");
     try (Scope scope = new Scope()) {
       SiteServer server = SiteServer.open(scope, promoted, listener).orElseThrow();
       server.session().withNetworkTimeout(Duration.ZERO);

@@ -22,6 +22,7 @@ import tidemark.node.io.definitions.Definitions.Relation;
 import tidemark.node.io.definitions.Definitions.Stage;
 import tidemark.node.io.definitions.Definitions.Statement;
 import tidemark.node.io.replica.follow.CarriedObjects;
+import tidemark.node.io.replica.reader.ReaderSchema;
 import tidemark.node.io.replica.site.SiteLayout;
 import tidemark.node.io.replica.versions.storage.TableLayout;
 
@@ -196,7 +197,10 @@ public final class InPlaceSteps {
       }
     }
     steps.nextStage();
-    steps.require(ConversionPhase.CONVERT, "the end of the guards", TableSteps.call("end_guards"));
+    steps.require(
+        ConversionPhase.CONVERT,
+        "the end of the guards",
+        TableSteps.call("end_guards") + "; " + ReaderSchema.DROP_EVENT_TRIGGERS);
     steps.nextStage();
   }
 

@@ -6,6 +6,10 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /** What readers find in the schema {@code tidemark}, in either layout and on a head. */
 public final class ReaderSchema {
+  /** A promotion ends these before it opens writes, since they read tables that it drops later. */
+  public static final String DROP_EVENT_TRIGGERS =
+      "DROP EVENT TRIGGER IF EXISTS tidemark_placeholders, tidemark_placeholders_use, tidemark_views_stay, tidemark_schemas_stay, tidemark_login";
+
   private ReaderSchema() {}
 
   /** Comes before all else. */

@@ -18,6 +18,7 @@ import tidemark.core.schema.UserType;
 import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.reader.ReaderSchema;
 
 /**
  * Views that hold a table's name and columns on a server that cannot show the table, and raise
@@ -177,10 +178,7 @@ public record PlaceholderViews(Session session) {
   /** For a promotion, once the last placeholder has gone. See {@code refuse-grant.sql}. */
   public void stopRefusingGrants() throws SQLException {
     session.execute(
-        "DO "
-            + Sql.literal(
-                IF_POSSIBLE.formatted(
-                    "'DROP EVENT TRIGGER IF EXISTS tidemark_placeholders, tidemark_placeholders_use, tidemark_views_stay, tidemark_schemas_stay, tidemark_login'")));
+        "DO " + Sql.literal(IF_POSSIBLE.formatted(Sql.literal(ReaderSchema.DROP_EVENT_TRIGGERS))));
   }
 
   public void removeFromHead() throws SQLException {
