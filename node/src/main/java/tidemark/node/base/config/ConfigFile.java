@@ -110,9 +110,8 @@ public final class ConfigFile {
     int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
     // "physical" keeps that decoder on a minor release that has not been checked, where "auto"
     // falls back to the walsender: a p99 of 32 ms against 200 or more on the workload bank. It is
-    // off
-    // since such a release may have changed the WAL. Turn it on once its notes show no such change.
-    // See journal/the-default-decoder.md.
+    // off since such a release may have changed the WAL. Turn it on once its notes show no such
+    // change. See journal/the-default-decoder.md.
     Decoding decoding =
         root.get("decoding", value -> Decoding.parse(TomlSection.text(value)))
             .orElse(Decoding.AUTO);
