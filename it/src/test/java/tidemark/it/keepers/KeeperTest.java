@@ -216,7 +216,10 @@ class KeeperTest {
       source.execute("ALTER DATABASE ledger RESET synchronous_commit");
       kept.awaitProtected();
 
-      requireSessionNamedWhoseSettingNoKeeperSaw(kept, asBatch.replace("batch", "nightly"));
+      // The source counts from zero after each crash, so the second time it gets to the same count.
+      for (int time = 0; time < 2; time++) {
+        requireSessionNamedWhoseSettingNoKeeperSaw(kept, asBatch.replace("batch", "nightly"));
+      }
 
       String role = source.value("SELECT usename FROM pg_stat_replication LIMIT 1");
       source.execute(
@@ -229,6 +232,8 @@ class KeeperTest {
   private static void requireSessionNamedWhoseSettingNoKeeperSaw(Kept kept, String login)
       throws Exception {
     kept.replication().run().kill();
+    kept.sourceServer().kill();
+    kept.sourceServer().restart();
     kept.source()
         .execute("SET synchronous_commit = local; ALTER ROLE nightly SET synchronous_commit = off");
     try (Connection pooled = DriverManager.getConnection(login)) {
@@ -294,7 +299,13 @@ class KeeperTest {
         first.execute("INSERT INTO postings VALUES (-1)"); // Only the keeper gets it.
         primary.kill();
         standby.restart();
-        second.execute("SELECT pg_promote()", "INSERT INTO postings VALUES (2)");
+        try (OpenTransaction pooled = OpenTransaction.on(second, "SELECT")) {
+          second.execute("SELECT pg_promote()", "INSERT INTO postings VALUES (2)");
+          // It has the settings of its login, whose changes a standby does not count.
+          kept.awaitUnprotected(
+              "session " + pooled.connection().unwrap(PGConnection.class).getBackendPID());
+        }
+        kept.awaitProtected();
         kept.replication().awaitRows(kept.replica(), "TABLE postings ORDER BY 1", "1", "2");
         try (Stream<Path> files =
             Files.list(kept.cluster().dataFolder("queue1").resolve("kept-wal"))) {

@@ -3,7 +3,7 @@ package tidemark.node.io.keeper;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import tidemark.core.keeper.CommitRule;
 import tidemark.core.keeper.Keeper;
 import tidemark.core.keeper.UnvouchedSessions;
@@ -130,12 +130,12 @@ public record KeeperSession(Session session) {
    * With the sessions that still have a setting of the {@code former} rule, or may have one that
    * the keeper has missed. Those that have ended may have left commits that are not flushed yet.
    *
-   * @param hasWatched as for {@link UnvouchedSessions#suspectsAll}
+   * @param hasWatched as for {@link UnvouchedSessions#suspectsAll}, given a digest of the settings
    */
-  public CommitRule ruleAfter(CommitRule former, BooleanSupplier hasWatched) throws SQLException {
+  public CommitRule ruleAfter(CommitRule former, Predicate<String> hasWatched) throws SQLException {
     Changes changes =
-        session.first(CHANGES, row -> new Changes(row.getLong(1), row.getBoolean(2))).orElseThrow();
-    boolean knowsEach = hasWatched.getAsBoolean() && !changes.hidesTheServer();
+        session.first(CHANGES, row -> new Changes(row.getLong(1), row.getBoolean(2), row.getString(3))).orElseThrow();
+    boolean knowsEach = hasWatched.test(changes.digest()) && !changes.hidesTheServer();
     CommitRule seen = rule();
     UnvouchedSessions before = former.unvouched();
     List<CommitRule.Login> logins =
@@ -152,7 +152,7 @@ public record KeeperSession(Session session) {
             .with(seen.unvouched());
   }
 
-  private record Changes(long count, boolean hidesTheServer) {}
+  private record Changes(long count, boolean hidesTheServer, String digest) {}
 
   public CommitRule rule() throws SQLException {
     return session

@@ -39,7 +39,7 @@ final class KeeperUpkeep {
 
   private static final Duration STALE_LOOK = Duration.ofSeconds(10);
 
-  /** A session of the source adds to the statistics within this time after its commit. */
+  /** A session of the source usually adds to the statistics within this time after its commit. */
   private static final Duration STATISTICS_LAG = Duration.ofMinutes(1);
 
   /** The pause is this many times as long as the work, which so takes 2% of a core at most. */
@@ -70,6 +70,8 @@ final class KeeperUpkeep {
   // For the thread that watches the source.
   private volatile long lookedNanos = System.nanoTime() - STALE_LOOK.toNanos();
   private long watchedNanos;
+  private long explainedNanos;
+  private String settings = "";
 
   // For the thread that reads the catalogs.
   private String types = "";
@@ -138,11 +140,16 @@ final class KeeperUpkeep {
     }
   }
 
-  private boolean hasWatched() {
+  /** A session that stays in a transaction adds to the statistics later, which nothing explains. */
+  private boolean hasWatched(String settingsNow) {
     if (isDue(lookedNanos + LONGEST_BREAK.toNanos())) {
       watchedNanos = System.nanoTime() + STATISTICS_LAG.toNanos();
+      explainedNanos = System.nanoTime();
+    } else if (!settingsNow.equals(settings)) {
+      explainedNanos = System.nanoTime() + STATISTICS_LAG.toNanos();
     }
-    return isDue(watchedNanos);
+    settings = settingsNow;
+    return isDue(watchedNanos) && !isDue(explainedNanos);
   }
 
   private void keepReading(Scope parent) throws SQLException, IOException, InterruptedException {

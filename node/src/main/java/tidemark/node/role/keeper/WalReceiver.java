@@ -190,7 +190,7 @@ final class WalReceiver {
       return Optional.of(
           new View(
               asked.examine(disk.ask(Keeper::stored).slot()),
-              asked.ruleAfter(disk.ask(Keeper::rule), () -> false)));
+              asked.ruleAfter(disk.ask(Keeper::rule), unused -> false)));
     } catch (SQLException e) {
       if (Database.isLockWait(e)) {
         createSlot(asked.session()); // An error drops the session's temporary slots.
