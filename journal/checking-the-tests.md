@@ -94,9 +94,9 @@ Most changes add cases or follow a signature. These allow more, or check somethi
 
 | Test | Change | Outcome |
 |---|---|---|
-| `DisasterTest`, the load | 100 to 500 transfers come before the fault, where it was 200 to 1,200. Batches and migrations go by transfers, and not by the clock | **A lighter load,** [to save processor time](keepers.md#disasters-on-real-processes), and not after a failure. A batch and a migration are now begun just before the disaster. The checks of the rows are the same |
+| `DisasterTest`, the load | 100 to 500 transfers come before the fault, where it was 200 to 1,200. Batches and migrations go by transfers, and not by the clock | **A lighter load,** [to save processor time](keepers.md#disasters-on-real-processes), and not after a failure. A batch and a migration are now begun just before the disaster. The checks of the rows are the same. It has its former number of transfers again. The batches still go by transfers, since by the clock a busy machine got twenty |
 | The same, the faults | A blackout cuts the power of real file systems, and kills the source last. The first fixed round has the oldest source, by TLS | Stricter where there are loop devices. Elsewhere a cut only kills, as before, and the test does not say so |
-| `KeeperTest` | The deadlocks and the source's failover are tested on real tables | The same assertions, and more. **They no longer run on `versions`** |
+| `KeeperTest` | The deadlocks and the source's failover are tested on real tables | The same assertions, and more. They did not run on `versions`, and do again |
 | `Drill` | It no longer names the layout `tables`, which is the default | **Laxer in one point:** the new cases of `SameMeaningAfterPromotionTest` would pass on `versions` too. `RealTablesFailoverTest` and `RandomSwitchoverTest` assert the layout |
 | `CommandsOnRealTablesTest` | The export has `--privileges`, and is restored on a server without the library | Stricter for that export. The test no longer makes one without the option |
 | `TailTest` | A rewritten table is no longer among those that are named | Right: its rows now come from the WAL, which is asserted. A renamed label takes its place |

@@ -44,11 +44,23 @@ Both are early commits, since those are stored, and a second attempt at the tail
 
 ## Disasters on real processes
 
-**221 random disasters: none lost a returned commit, or claimed too much.** In 219 the promotion claimed every commit and had them, of 231,000 transfers in all. In two it stalled behind
+**200 random disasters on one commit, `f6f9897ea`: each promotion claimed every commit and had them,** of 297,000 transfers. None stalled. Without keepers the same test lost 3,376 commits.
+They had seeds from 7000, and 200 to 1,200 transfers before the fault, on a machine with a load average of up to 320. A second run beside it, from 6000, had passed 23 when it was stopped, with two under way.
+The disks' images were in memory. After that commit only the look at the source's settings has changed.
+
+| Of the 200 | |
+|---|---|
+| The replica | 161 of real tables, and 39 of `versions` |
+| The source | 47, 48, 55 and 50 of PostgreSQL 15 to 18; 28 by TLS |
+| Keepers | Three in 101, and one in the rest |
+| One node, just before | 63 lost their power and came back, 15 were frozen, 14 restarted, 18 lost with their disks, and 17 came back empty |
+| The disaster | In 111 every node and the replica lost their power. In 28 the source ran on through the promotion |
+
+**Before that, 221 over four commits, with 100 to 500 transfers: none lost a returned commit, or claimed too much.** In 219 the promotion claimed every commit and had them, of 231,000 transfers in all. In two it stalled behind
 [a frozen gate's collector](bugs/a-frozen-gates-collector-blocked-every-schema-change.md); those seeds are among the 219 after the fix. Without keepers, the suite's control lost 1,747 and 1,927 commits in two runs.
 
 ```sh
-./run-tests 'DisasterTest#noCommit*' -Ddisasters=200 -Ddisasters.seed=5000
+./run-tests 'DisasterTest#noCommit*' -Ddisasters=200 -Ddisasters.seed=7000
 ```
 
 | Commit | Seeds from | Passed | Stalled | Under way when the run was stopped |
@@ -174,7 +186,8 @@ Nothing was found by restarts while the replica was down, or by losing capture's
 - A byte that rots in a keeper's last file passes for the end of its WAL at the next start, as in PostgreSQL's own.
 - A keeper whose disk has no byte free cannot store a new timeline, and follows a failover only once there is room.
 - A keeper cannot follow a source that has lost its timeline's history file: the error drops its slot.
-- A role's `synchronous_commit` that comes and goes between two looks, which are 0.2 s apart, is missed. [Longer ones are not.](bugs/keepers-vouched-for-what-they-had-not-seen.md)
+- A role's `synchronous_commit` that came and went unseen shows only [once the source has counted that](bugs/keepers-vouched-for-what-they-had-not-seen.md). That takes up to 10 s, or as long as the session that changed it then stays in a transaction. A promotion meanwhile claims too much.
+- Sessions that reach a new primary before the keepers do are named as doubted, like those that were on the standby.
 - No keeper can know that the list was cleared while it could not see the source. The report says so.
 - A single keeper that is behind the queues when the source is restored to between the two follows the new history. Only commits that wait for no keeper can lie there.
 - [DDL that needs a resync](the-whole-tail.md), such as renaming a type, still costs its tables in a tail.

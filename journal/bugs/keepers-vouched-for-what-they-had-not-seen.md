@@ -24,8 +24,16 @@ The first two were known from [an independent test](../an-independent-test-of-th
 **Cost.** If any role or database has had a setting since the server last crashed, the sessions that are there when keepers are first turned on have to end before the source is protected.
 After a restart of the source, capture waits for the third keeper if one of the other two may have an old or empty disk.
 
+**We trusted the count too far.** [An independent test](../an-independent-test-of-what-keepers-claim.md) got false claims in three ways:
+
+| The count | Now |
+|---|---|
+| Came back to its former value after a crash | It is compared together with the time at which the statistics began |
+| Was zero on a promoted standby, whose sessions live on | A new timeline counts as a change |
+| Moved late, since the session that made the change stayed in a transaction | A move that no change seen in the last minute explains counts as unwatched. **Until it moves, the claim is still false.** Doubting every session beside any open transaction would leave the source unprotected during each long report that spans a restart |
+
 **What cannot be known.** A commit's record does not say whether it waited. So the report no longer says only that every commit is there. It names what keepers cannot vouch for: a session's own `SET`, a cancelled wait, a setting that was weakened out of their sight, and what a failover lost.
 The exit code stays 0, since those hold for every promotion, and for a synchronous standby too. It is 1 wherever there is evidence of a doubt.
 
-**Tests.** The simulation now restores the source beside old and empty disks, which it had ruled out, and excuses only an exemption that began after the last look. `CATCHING_UP_IS_ENOUGH`, `CAPTURE_COUNTS_ANY_DISK` and `TRUSTS_WHAT_IT_HAS_NOT_WATCHED` are the former behaviours, and each is caught. 150,000 seeds of `HONEST` pass.
-On real processes, in `KeeperTest`: `oneWithAnEmptyDiskDoesNotCountByFollowingARestoredSource`, `commitsThatMayNotWaitAreUnprotected`, `aClosedDatabaseNeeds…` and `aCommitThatHasLockedACatalog…`.
+**Tests.** The simulation now restores the source beside old and empty disks, which it had ruled out, and excuses only an exemption that began after the last look. `CATCHING_UP_IS_ENOUGH`, `CAPTURE_COUNTS_ANY_DISK` and `TRUSTS_WHAT_IT_HAS_NOT_WATCHED` are the former behaviours, and each is caught. 150,000 seeds of `HONEST` pass. Its count never lags, and is never cleared.
+On real processes, in `KeeperTest`: `oneWithAnEmptyDiskDoesNotCountByFollowingARestoredSource`, `commitsThatMayNotWaitAreUnprotected`, `aClosedDatabaseNeeds…` and `aCommitThatHasLockedACatalog…`, each of which fails on the former code, and `theyFollowAFailover…`. The late count takes over a minute, and was tried by hand.

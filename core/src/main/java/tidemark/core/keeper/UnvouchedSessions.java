@@ -9,7 +9,8 @@ import java.util.List;
  * counts the changes of any settings of roles and databases. If that count has moved while the
  * keeper did not watch, each session that is there may have had such a setting, until it ends.
  *
- * @param changes stands for that count at the keeper's last look. A crash of the source can make it zero, and no other value comes back.
+ * @param changes stands for that count at the keeper's last look. A crash of the source can make it
+ *     zero, and no other value comes back.
  */
 public record UnvouchedSessions(long changes, List<Integer> pids) {
   /** The count of a source that keeps no statistics. */
@@ -20,7 +21,8 @@ public record UnvouchedSessions(long changes, List<Integer> pids) {
   /**
    * Whether a setting may have come and gone unseen before a look that has found this count.
    *
-   * @param hasWatched whether the keeper has looked without a break for longer than the count lags, and has seen a change in that time
+   * @param hasWatched whether the keeper has looked without a break for longer than the count lags,
+   *     and has seen a change in that time
    */
   public boolean suspectsAll(long changesNow, boolean hasWatched) {
     return !hasWatched && changesNow != 0 && (changesNow != changes || changesNow == UNCOUNTED);

@@ -134,7 +134,9 @@ public record KeeperSession(Session session) {
    */
   public CommitRule ruleAfter(CommitRule former, Predicate<String> hasWatched) throws SQLException {
     Changes changes =
-        session.first(CHANGES, row -> new Changes(row.getLong(1), row.getBoolean(2), row.getString(3))).orElseThrow();
+        session
+            .first(CHANGES, row -> new Changes(row.getLong(1), row.getBoolean(2), row.getString(3)))
+            .orElseThrow();
     boolean knowsEach = hasWatched.test(changes.digest()) && !changes.hidesTheServer();
     CommitRule seen = rule();
     UnvouchedSessions before = former.unvouched();
