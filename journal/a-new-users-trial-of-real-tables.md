@@ -62,3 +62,16 @@ Two cases still lose the rows. A site that does not wait has emptied the table l
 
 None of [the 34 queries](reports-on-real-tables.md) failed or differed, at a tenth of the size and with one round each. The geometric mean was 0.98.
 But `join_removed_by_unique` took 3.2 times a standby's time, and 2.3 in nine rounds at three tenths of the size. That is the price of [not trusting a unique index](bugs/a-plan-counted-on-a-dropped-constraint.md), and misses the goal of no query above 2.
+
+## The older cases of bugs
+
+The 97 black-box cases of the groups `first`, `forward`, `rights` and `failover` were written for `versions`, and are not in this repository. Each ran once from the archive, with the extension loaded in every server, so that a site of one server gets real tables.
+The layout was confirmed in only two of their logs.
+
+| Cases | Result |
+|---:|---|
+| 79 | Pass as written, on PostgreSQL 18 unless they name a release |
+| 1 | Passes on 15. Its own set-up fails on 18 |
+| 1 | Grants a membership only on the source, and waits for it on the replica, which real tables do not follow. With the grant made on both, and 8 rounds for its 30, it passes |
+| 1 | Fails: [the wait for an LSN from before an offset](bugs/waiting-for-an-lsn-from-before-an-offset-times-out.md), which is open |
+| 15 | Not run. Eight need heads, six upgrade a site of `versions`, and one needs pgvector |

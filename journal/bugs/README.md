@@ -89,6 +89,7 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Lost data | [A restored source could take the keepers' commits, and an empty disk hid sessions](a-restored-source-could-take-the-keepers-commits.md) |
 | Lost data | [A tail passed over a table that no trigger had reported](a-tail-passed-over-an-unreported-table.md) |
 | Lost data | [Keepers deadlocked with a locked catalog, and claimed commits that waited for none](keepers-deadlocked-or-claimed-too-much.md) |
+| Lost data | [A promotion of real tables emptied a table that it left out](a-promotion-emptied-a-table-that-it-left-out.md) |
 | Lost data | [Keepers vouched for what they had not seen](keepers-vouched-for-what-they-had-not-seen.md) |
 | Lost data | [Later commits could pass one that had failed in capture](later-commits-passed-one-that-had-failed.md) |
 | Lost data | [A sync that left a table out emptied the others](a-sync-that-left-a-table-out-emptied-the-others.md) |
@@ -627,6 +628,8 @@ Each has a proof that no replicator with the same inputs could do better, and ke
 | Stop | [A switchover on real tables kept a guard in a replaced view or routine](a-switchover-kept-a-guard-in-a-replaced-view.md) |
 | Stop | [`pg_dump` failed on a real table with row security, and `verify` on an index of an owner's function](pg-dump-failed-on-a-real-table-with-row-security.md) |
 | Stop | [A promotion could not pass a table that was closed as the source was lost](a-promotion-could-not-pass-a-table-closed-at-the-last.md) |
+| Stop | [`resync` waited for ever for a renamed table that had failed](resync-waited-for-a-renamed-table-that-had-failed.md) |
+| Stop | [`reload --like` failed beside row security](reload-like-failed-beside-row-security.md) |
 | Stop | [A frozen gate's collector blocked every schema change](a-frozen-gates-collector-blocked-every-schema-change.md) |
 | Stop | [A promotion left out indexes that real tables had in part](a-promotion-left-out-indexes-that-real-tables-had-in-part.md) |
 | Stop | [A reading of the definitions refused readers for a change that had long been published](a-late-reading-refused-readers-again.md) |
