@@ -326,7 +326,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [an-independent-test-of-captures-start-and-huge-rows](an-independent-test-of-captures-start-and-huge-rows.md) | The archive of classes, the flush in one write, and rows whose values wait in a file |
 | [an-independent-test-of-early-writes](an-independent-test-of-early-writes.md) | Large transactions of random steps, with savepoints, changed keys, DDL and faults |
 | [an-independent-test-of-nightly-work](an-independent-test-of-nightly-work.md) | Copies, rewrites and reloads inside large transactions, under readers and kills: two leaks and a needless resync |
-| [an-independent-test-of-the-quicker-triggers](an-independent-test-of-the-quicker-triggers.md) | Random DDL and grants with kills, compared at each commit: nothing found |
+| [an-independent-test-of-the-quicker-triggers](an-independent-test-of-the-quicker-triggers.md) | Random DDL and grants with kills, compared at each commit: only an older limit |
 | [an-independent-test-of-real-tables](an-independent-test-of-real-tables.md) | Real tables under load, faults and DDL, judged by the source's WAL: what was found, and what held |
 | [an-independent-test-of-runs-of-keys](an-independent-test-of-runs-of-keys.md) | Keys that go straight into a B-tree's pages, and reading ahead, under faults and beside a standby |
 | [an-independent-test-of-shorter-batches](an-independent-test-of-shorter-batches.md) | Writing before the gate, deposits and folded moves, under faults and against the review |

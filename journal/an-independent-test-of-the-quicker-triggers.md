@@ -2,7 +2,7 @@
 
 It tests [the smaller queries and the earlier planning](triggers-under-the-lock.md) of the event triggers (`5939a4158`), from outside, on real tables and PostgreSQL 18, on a crowded machine.
 
-**It found no DDL or grant that was missed, late or wrong, no excluded table in a publication, and no needless resync.**
+**It found no fault of the change:** nothing missed or wrong, no excluded table in a publication, and no needless resync. One refusal comes from an older limit.
 
 ## Method
 
@@ -18,9 +18,14 @@ Each transaction raises a counter. As soon as the replica shows that, its catalo
 | 3 | Default | 168 | 334 | 1 | 0 | 0 |
 | 4 | Logical | 120 | 254 | 3 | 0 | 0 |
 | 5 | Default | 70 | 125 | 2 | 15 | 0 |
+| 6, with the tripwire's limit lowered to 200 tables | Default | 104 | 186 | 7 | 22 | 1 |
 | 2, with the triggers off for a fifth (`PLANT=1`) | Default | 23 | 39 | 0 | 0 | 1 late grant, as it must |
 
 The locks, and more weight on kills, were added before seed 5.
+
+**The finding.** After a `REVOKE ... ON ALL TABLES` beside an exclusive lock, a table and its view gave 42501 to roles that had kept their rights, for under 7 s.
+Tried by itself, that happens in `REPEATABLE READ` and not in `READ COMMITTED`, and has ended 4 s after the lock. The revoked role got no row.
+It is [the limit of reports in an old snapshot](bugs/a-revoke-beside-a-lock-was-not-reported.md), where the smaller query never answers. It was not run on the older triggers. 40001 would be the better error.
 
 ## By reading
 

@@ -41,3 +41,9 @@ This goes through the README's list as it was at `dad63d284`. † marks what rea
 | † [`pg_read_all_data` reads unpublished rows](bugs/storage-was-readable-before-its-row-security.md) | That membership on the replica | More than the defaults |
 | A stolen key cannot be revoked | TLS, and a theft | More than the defaults. All certificates can be made again |
 | A job drops inactive slots; a needless resync, seen once | | Neither loses data nor answers wrongly. They are among [the stops and stalls](../docs/known-issues.md) |
+
+## On aged servers
+
+Source and replica were frozen, and taken to 50 million ids short of a lap, just before Tidemark started on real tables. A temporary call of `Counters` in `Replication.start` did that, [as before](bugs/a-revoked-grant-came-back-after-a-lap-of-ids.md).
+15 tests passed once: `SourcesObjectsTest`, `ReplacedRealTablesTest`, `RandomRightsTest` with its source on 18, and three of `OldSnapshotsTest`.
+Its other two failed, since the restarts end the transaction that they open beforehand. OIDs were not aged.
