@@ -25,6 +25,9 @@ In each, a session logs in while its role has `synchronous_commit = off`, and th
 
 The third was at first hidden by the trial: a standby that is copied from a stopped server inherits its statistics.
 
+**The first and the third are fixed.** Their trials were run again, and `status` now names a session. The second [stays open](keepers.md#what-stays-open) for as long as that transaction does.
+A reading of the fix found that a switchover of under two seconds would pass for an unbroken watch. That was not tried.
+
 ## Smaller things
 - A standby's session that copies the slots is among the doubted ones, and has to be ended by hand.
 - Once, a promotion just after the only keeper had been killed and started again refused, since that keeper's disk was not vouched for. That is the safe answer. Why it differed from two like runs was not traced.
@@ -36,4 +39,4 @@ The third was at first hidden by the trial: a standby that is copied from a stop
 | A keeper that has no slot on record may drop a commit that the source has lost | Likewise: restores used to wait until every keeper had one |
 | An exemption is excused only if it began after the last look | Stricter. But the simulated count never lags and is never cleared, which is why it missed the three above |
 | `DisasterTest` has more transfers, and two cases of `KeeperTest` run on both layouts again | Stricter |
-| `KeeperTest` has more steps in three cases | Nothing that they asserted is gone |
+| `KeeperTest` has more steps in four cases, among them a crash of the source and a standby's session | Nothing that they asserted is gone |
