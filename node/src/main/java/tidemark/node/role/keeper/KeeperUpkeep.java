@@ -72,6 +72,7 @@ final class KeeperUpkeep {
   private long watchedNanos;
   private long explainedNanos;
   private String settings = "";
+  private String watchedRun = "";
 
   // For the thread that reads the catalogs.
   private String types = "";
@@ -135,6 +136,10 @@ final class KeeperUpkeep {
   private void look(KeeperSession asked, String system, String started)
       throws SQLException, IOException {
     long began = System.nanoTime();
+    if (!started.equals(watchedRun)) {
+      watchedRun = started;
+      watchedNanos = began + STATISTICS_LAG.toNanos(); // However quick the failover was.
+    }
     if (disk.saw(system, started, asked.ruleAfter(disk.ask(Keeper::rule), this::hasWatched))) {
       lookedNanos = began;
     }
