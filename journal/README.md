@@ -335,6 +335,7 @@ The first four take a commit from the source into the queues, and the next four 
 | [an-independent-test-of-the-default-layout](an-independent-test-of-the-default-layout.md) | Which layout new, emptied, upgraded and added sites got, from the archive |
 | [an-independent-test-of-the-keepers](an-independent-test-of-the-keepers.md) | A deadlock and two false claims; two more in a second test |
 | [an-independent-test-of-what-keepers-claim](an-independent-test-of-what-keepers-claim.md) | No commit lost in 48 faults, and three ways for a setting to go uncounted |
+| [an-independent-test-of-what-plans-count-on](an-independent-test-of-what-plans-count-on.md) | Indexes on changed code, dropped constraints and the stage: four stale indexes, and no wrong read under load |
 | [an-independent-test-of-the-sources-objects](an-independent-test-of-the-sources-objects.md) | What the owner and its readers could make of real keys, policies and sequences |
 | [an-independent-test-of-the-spare](an-independent-test-of-the-spare.md) | Takeovers amid large transactions, DDL and resyncs |
 | [an-independent-test-of-jobs-ahead](an-independent-test-of-jobs-ahead.md) | Kills amid a backlog, eight large transactions and cuts: no wrong read, but too few connections counted |

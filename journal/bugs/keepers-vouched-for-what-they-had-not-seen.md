@@ -29,7 +29,7 @@ After a restart of the source, capture waits for the third keeper if one of the 
 | The count | Now |
 |---|---|
 | Came back to its former value after a crash | It is compared together with the time at which the statistics began |
-| Was zero on a promoted standby, whose sessions live on | A new timeline counts as a change |
+| Was zero on a promoted standby, whose sessions live on | A new timeline counts as a change, and the watch begins anew with each run |
 | Moved late, since the session that made the change stayed in a transaction | A move that no change seen in the last minute explains counts as unwatched. **Until it moves, the claim is still false.** Doubting every session beside any open transaction would leave the source unprotected during each long report that spans a restart |
 
 **What cannot be known.** A commit's record does not say whether it waited. So the report no longer says only that every commit is there. It names what keepers cannot vouch for: a session's own `SET`, a cancelled wait, a setting that was weakened out of their sight, and what a failover lost.
