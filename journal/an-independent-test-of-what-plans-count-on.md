@@ -38,6 +38,8 @@ Both ended with equal rows, and with all indexes back and sound by `amcheck`.
 | The synthetic `pg_class` has `relchecks`, so five classes count 14 columns | As strict |
 | `PlannersTrustTest` no longer reindexes on the source, and compares with a scan there | As strict: that is what a reindexed source gives |
 | It looks for "closed" in the log, and not for "resyncing" or "could not apply" | As strict: that is `QuarantineTable`'s line, which comes first |
+| `PlannersTrustTest` waits for the physical decoder, and asks `not_carried` only about its own schema | As strict. A namesake in another schema is a further case |
+| `OwnersAmidALookTest` runs without autovacuum | The same assertions |
 | `SourcesObjectsTest`, `SchemaCostTest`, `GuardTest` | Only new cases and formatting |
 
 ## Not covered
