@@ -3,6 +3,73 @@
 [docs/internals/promises.md](../docs/internals/promises.md) has the method. These are the runs, the newest first. Each section is true of the commits
 that it names, and so is what it calls open.
 
+## Real tables and keepers
+
+The check had known only `versions`, at 80 transfers a second. These passes were made by a tester who wrote none of the product. Each ran once, with the usual time limits, on ten cores (AMD EPYC).
+Up to three passes shared those, and they were 75 to 98% busy, so **the times say little.** Unless a rate is given, the load was `--rate 40 --pace 2`.
+**No read was wrong or went backward,** but in `tamper`, where 322 had to be.
+
+| Commit | Pass, with `--layout tables` | Reads | Faults | Broken |
+|---|---|--:|--:|---|
+| `dad63d28` | `bank`, first form, 6,000 a second. **Five of ten rounds,** and ended in its last step by the time limit | 8,775 | 10 | 12, 13, 20, 21, 25, 43, 256 |
+| `4b280786` | `single`, at the default load | 22,503 | 39 | 12, 13, 22 |
+| `4b280786` | `users` | 5,423 | 3 | 31, 39 |
+| `4b280786` | `operations` | 8,881 | 7 | 43 |
+| `4b280786` | `replans` | 5,786 | 10 | 7 |
+| `4b280786` | `switchover`, **abandoned** in the third | 4,079 | 6 | 13, 20, 42, 85, 86 |
+| `00a6fdc1` | `bank --ledger 5000 --rate 30 --pace 3 --ddl 0.5 --batch-rows 1000000` | 7,768 | 18 | 7, 12, 22, 256 |
+| `00a6fdc1` | The same at 12,000 a second. The source kept that rate, but the cores did not carry it: **ended** after 100 s, before it had caught up with its first sync | 817 | 0 | 43 |
+| `00a6fdc1` | `cluster --rate 40 --pace 3 --ddl 0.5`: shards, and a second site of real tables | 29,336 | 42 | 8, 12, 22, 39, 43, 136, 168 |
+| `7fa7efb2` | `switchover` | 6,384 | 6 | 42; 172 by a fault of the check |
+| `7fa7efb2` | `batch`, with a million rows. **Ended** in its second half, by a fault of the check | 9,656 | 8 | 22, 39 |
+| `7fa7efb2` | `tamper` | 1,911 | 1 | 1, 2, 17, 138, 172, as intended. `verify` named the row |
+
+In the two disasters, 3,681 and 2,560 transfers had returned to their clients and been seen by no reader. The promoted database had them all.
+
+### What they found
+
+| Rules | What happened | Since |
+|---|---|---|
+| 85, 86, 20 | **A switchover stopped before *convert*, and left the new primary without a replica.** A view and a function had been replaced 4 s earlier, and still had Tidemark's guard in their text | Fixed in `4c51ab57`. Four later switchovers finished |
+| 136, 168 | **A first sync of two sites with different layouts closed all 143 tables that had rows.** The real tables got the column with which `versions` tags its rows. All were resynced, which ended two pins | Fixed in `29003c1d`. The pass was not repeated |
+| 42 | In three of four switchovers, one DDL statement of a user on the new primary failed with 42P01, for `tidemark_data.freed_names`. An event trigger of the replica stayed until the last step dropped its schema | Fixed in `13265292` |
+| 13 | An emptied server gave 42501 for a schema, for 3 and 45 s. Its tables are made before any grant is known. So did the old source in a switchover | Fixed: 40001 now, and not seen since |
+| 7 | Nodes grew to 1.4 and 1.8 GB, with about 200 MB alive. G1 enlarged the heap for its pauses on busy cores | The launcher was changed |
+| 12 | An old server denied every table for 5 s of its rebuild. The check had set `log_min_messages = log`, which silently turns the guard of names off | `check` warns of it. The check uses the default |
+| 20, 25 | A rebuild took 146 s. On saturated cores over 10 s passed between its snapshot and its first row, so a waiting `CREATE INDEX CONCURRENTLY` ended the snapshot, in three of five attempts | Open. With the lighter ledger, rebuilds took 22 and 34 s |
+| 256, 21 | A frozen gate cost 7.3 s of lag. Its successor had started 7 s earlier, and took 3.5 s for its first batch. A killed or cut capture cost 2.5 to 3.5 s. The first form had 9 and 14 s | Overload is likely |
+| 42 | Four writers got 40001, "not writable yet", in the moment in which a switchover opened writes | Open, and harmless to a client that tries again |
+| 12 | An empty server says 3F000 for Tidemark's schema until Tidemark has reached it: 0.4 and 0.7 s | [Known](bugs/server-denies-a-name-that-exists.md) |
+| 22 | A replica that restarted with its nodes answered after 7 to 19 s. The longest were behind the batch, which it had to apply first | Documented |
+| 39 | At `queue.cap`, 8 and 16 MB here, real tables went on past a closed table. After `resync --all` a table that the sync could not read refused for 12 s | Documented |
+| 43, 31 | [An index build waited](bugs/index-build-waits-for-a-sync-that-is-reading.md) for a sync or `verify`, up to 30 s. [A refresh of all views](bugs/ddl-waits-for-a-lock-on-the-secret.md) held up DDL for 10 s, and a lock on Tidemark's sequences held up capture | Known |
+| 8 | One commit on an idle source showed after 6.5 s, at 90% pressure | Not traced |
+
+Of the rules that `versions` had broken, real tables break 12 (an empty server only), 22 and 43. Neither 42883 nor 42501 came around a promotion, and no DDL was resynced without a cause of its own.
+A promotion with unproven definitions left a domain's check `NOT VALID`, since PostgreSQL cannot validate one that an array of a composite type uses. The report says so.
+
+### How the ledger was chosen
+
+The writers of the other passes ask the source for a digest before and after each transaction, which takes milliseconds. So the ledger's rows follow from a seed, as in [the first test at the bank's load](#at-the-banks-load).
+Sums over a script that repeats give any table's digest in constant time. A stream's count is the key of its last posting, since a counter's row would grow a chain of thousands of versions beside each long snapshot.
+
+| Form | The source's backends and the clients, with the other writers | |
+|---|---|---|
+| 256 connections, one transfer to a statement | 5.4 cores at 6,000 a second | It would have left Tidemark too few of 32 cores |
+| **128 connections, five transfers to a call,** of which only the last waits | About 1.6 cores at 5,000, and 3.6 at 12,000 | All five count as acknowledged when the call returns, since the keepers confirm the WAL in order. The bench's load is made alike |
+
+The first form's long report also held tables that the ledger's DDL changed every 3 s. Each change then waited its 5 s for that reader, as promise 32 allows, and that hid what a fault costs. The report now keeps off those tables, as the older one does.
+
+### Changes to the check
+
+No limit was changed. Nobody else has reviewed these.
+
+- Rule 44 allows each keeper its temporary physical slot. Rule 21 does not hold a single replica to be replaceable.
+- A primary is told from a replica by its tables' access method. `lock` and `tamper` set `tidemark.writer`. On real tables nobody reads by `fan_out`, at a pin or at a cut-off.
+- A writer that had just reconnected ran DDL after it had been told to stop, which failed an export. A batch that followed `no_batch` at once was never written. Both are mended.
+
+`selftest.py` found 151 of its 163 plants in seven of these records, among them all 19 for the ledger and the new rules. The other twelve need timetables that did not run: `ordinary`, `growth`, `nodes`, plain roles, and a second site with a head.
+
 ## What the passes on `47c6d030` found
 
 On `47c6d030`, with the default decoder and time limits, on four cores (AMD EPYC) that nothing else used. Each pass ran once.
