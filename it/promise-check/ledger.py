@@ -138,7 +138,7 @@ class Stream:
             cursor.execute(f"call ledger.transfer_{self.number // STREAMS_IN_GROUP}({base + done}, " + ", ".join(f"'{{{','.join(map(str, each))}}}'" for each in arrays) + ")")
             now = time.time()
             self.commits.extend([number for lsn in cursor.fetchone()[0].strip("{}").split(",") for number in (parse_lsn(lsn), now)])
-            due = max(due + pause, now - 1)  # It makes up for one second at most.
+            due += pause * max(1, (now - 1 - due) // pause)  # It makes up for about one second, and keeps out of step with the others.
             if due > now:
                 time.sleep(due - now)
 
