@@ -23,8 +23,10 @@ Up to three passes shared those, and they were 75 to 98% busy, so **the times sa
 | `7fa7efb2` | `switchover` | 6,384 | 6 | 42; 172 by a fault of the check |
 | `7fa7efb2` | `batch`, with a million rows. **Ended** in its second half, by a fault of the check | 9,656 | 8 | 22, 39 |
 | `7fa7efb2` | `tamper` | 1,911 | 1 | 1, 2, 17, 138, 172, as intended. `verify` named the row |
+| `d947ccd6` | `bank --ledger 500 --rate 15 --pace 6 --ddl 0.5`, with a power loss, an empty node and the disaster only, on eight crowded cores | 2,392 | 4 | 22, 256; 260 by a fault of the check |
+| `d947ccd6` | `switchover --rate 15 --pace 5 --ddl 1.2`, on the same | 4,121 | 6 | 13, 42 |
 
-In the two disasters, 3,681 and 2,560 transfers had returned to their clients and been seen by no reader. The promoted database had them all.
+In the first two disasters, 3,681 and 2,560 transfers had returned to their clients and been seen by no reader. The promoted database had them all.
 
 ### What they found
 
@@ -32,20 +34,21 @@ In the two disasters, 3,681 and 2,560 transfers had returned to their clients an
 |---|---|---|
 | 85, 86, 20 | **A switchover stopped before *convert*, and left the new primary without a replica.** A view and a function had been replaced 4 s earlier, and still had Tidemark's guard in their text | Fixed in `4c51ab57`. Four later switchovers finished |
 | 136, 168 | **A first sync of two sites with different layouts closed all 143 tables that had rows.** The real tables got the column with which `versions` tags its rows. All were resynced, which ended two pins | Fixed in `29003c1d`. The pass was not repeated |
-| 42 | In three of four switchovers, one DDL statement of a user on the new primary failed with 42P01, for `tidemark_data.freed_names`. An event trigger of the replica stayed until the last step dropped its schema | Fixed in `13265292` |
-| 13 | An emptied server gave 42501 for a schema, for 3 and 45 s. Its tables are made before any grant is known. So did the old source in a switchover | Fixed: 40001 now, and not seen since |
+| 42 | In three of four switchovers, one DDL statement of a user on the new primary failed with 42P01, for `tidemark_data.freed_names`. An event trigger of the replica stayed until the last step dropped its schema | Fixed in `13265292`, and not seen in four more |
+| 13 | An emptied server gave 42501 for a schema, for 3 and 45 s. Its tables are made before any grant is known. So did the old source in a switchover | Fixed: 40001 now |
+| 13 | After one first sync amid DDL, the site opened without its grants, and gave 42501 for 4.5 s. The reading of the definitions at the sync's end had met a lock, which is the likely cause | **Open** |
 | 7 | Nodes grew to 1.4 and 1.8 GB, with about 200 MB alive. G1 enlarged the heap for its pauses on busy cores | The launcher was changed |
 | 12 | An old server denied every table for 5 s of its rebuild. The check had set `log_min_messages = log`, which silently turns the guard of names off | `check` warns of it. The check uses the default |
 | 20, 25 | A rebuild took 146 s. On saturated cores over 10 s passed between its snapshot and its first row, so a waiting `CREATE INDEX CONCURRENTLY` ended the snapshot, in three of five attempts | Open. With the lighter ledger, rebuilds took 22 and 34 s |
 | 256, 21 | A frozen gate cost 7.3 s of lag. Its successor had started 7 s earlier, and took 3.5 s for its first batch. A killed or cut capture cost 2.5 to 3.5 s. The first form had 9 and 14 s | Overload is likely |
-| 42 | Four writers got 40001, "not writable yet", in the moment in which a switchover opened writes | Open, and harmless to a client that tries again |
+| 42 | Writers got 40001, "not writable yet", 25 times as a switchover opened writes; for 2 s when the command was killed just then | Open, and harmless to a client that tries again |
 | 12 | An empty server says 3F000 for Tidemark's schema until Tidemark has reached it: 0.4 and 0.7 s | [Known](bugs/server-denies-a-name-that-exists.md) |
-| 22 | A replica that restarted with its nodes answered after 7 to 19 s. The longest were behind the batch, which it had to apply first | Documented |
+| 22 | A replica that restarted with its nodes answered after 7 to 24 s. It waited for capture, and then applied its backlog or the batch | Documented |
 | 39 | At `queue.cap`, 8 and 16 MB here, real tables went on past a closed table. After `resync --all` a table that the sync could not read refused for 12 s | Documented |
 | 43, 31 | [An index build waited](bugs/index-build-waits-for-a-sync-that-is-reading.md) for a sync or `verify`, up to 30 s. [A refresh of all views](bugs/ddl-waits-for-a-lock-on-the-secret.md) held up DDL for 10 s, and a lock on Tidemark's sequences held up capture | Known |
 | 8 | One commit on an idle source showed after 6.5 s, at 90% pressure | Not traced |
 
-Of the rules that `versions` had broken, real tables break 12 (an empty server only), 22 and 43. Neither 42883 nor 42501 came around a promotion, and no DDL was resynced without a cause of its own.
+Of the rules that `versions` had broken, real tables break 12 (an empty server only), 13 (once), 22 and 43. 42883 never came, nor 42501 around a promotion since that fix, and no DDL was resynced without a cause of its own.
 A promotion with unproven definitions left a domain's check `NOT VALID`, since PostgreSQL cannot validate one that an array of a composite type uses. The report says so.
 
 ### How the ledger was chosen
@@ -66,7 +69,7 @@ No limit was changed. Nobody else has reviewed these.
 
 - Rule 44 allows each keeper its temporary physical slot. Rule 21 does not hold a single replica to be replaceable.
 - A primary is told from a replica by its tables' access method. `lock` and `tamper` set `tidemark.writer`. On real tables nobody reads by `fan_out`, at a pin or at a cut-off.
-- A writer that had just reconnected ran DDL after it had been told to stop, which failed an export. A batch that followed `no_batch` at once was never written. Both are mended.
+- A writer that had just reconnected ran DDL after it had been told to stop, which failed an export. A batch that followed `no_batch` at once was never written. The ledger's streams fell into step after a stall, so that at 500 a second no commit was due for 1.1 s. All three are mended.
 
 `selftest.py` found 151 of its 163 plants in seven of these records, among them all 19 for the ledger and the new rules. The other twelve need timetables that did not run: `ordinary`, `growth`, `nodes`, plain roles, and a second site with a head.
 
