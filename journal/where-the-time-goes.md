@@ -312,6 +312,72 @@ The drain is within twice its limit, and 2% short of its goal in two runs of thr
 | 1,100,000 rows a second | At full size apply ends 5 to 6 s behind capture, with 7 of 16 workers running, and [more of them write no more](runs-of-keys.md). In a run from the queues, the leader spent 13% of the time waiting for the next job, and 9% on schema changes and the small jobs around them |
 | A restart in 4 s; a drain's start | Nothing was changed. The start is [a chain of cold steps](an-archive-for-every-start.md), and `run` then catches up at under twice the load, so it followed again only after 10 s |
 
+## 5. `1322e927`: after [quicker triggers](triggers-under-the-lock.md) and [jobs prepared two ahead](near-misses.md#the-drain)
+The same kind of machine and load, with the limits of the first table. Each of three rounds ran `bank`, `core`, and then `04c07c65` and [the baseline](baseline.md), with fresh seeds. The standby went first in the second round.
+[`real-tables.sh`](experiments/comparison/real-tables.sh) has the commands, and [the raw lines](experiments/comparison/runs-1322e927.txt) are kept. None of this commit's 130,711 checked reads was wrong, and two were refused.
+
+**Only one run of `core` was quiet.** † marks one in which the host withheld over two cores. It withheld at most 0.7 in the standby's phases, and 0.5 on average in a run of an old tree, so the marked runs compare with neither.
+
+| `core` | Real tables | Standby, in the same run | `04c07c65` | Table 4 | Limit; goal |
+|---|--:|--:|--:|--:|--:|
+| Cores withheld at the load; in the drain | 2.5, 0.4, 3.2; 3.6, 0.0, 5.3 | 0.7, 0.0, 0.1; 0 | 0.0, 0.3, 0.4 | 1.6, 0.1, 0.8; 0.2 | |
+| Lag p50, ms | **306**†, 18.9, 32.5† | 9.8, 3.2, 3.9 | 34.9, 45.4, 50.5 | 27.6, 17.2, 19.7 | 8; 10 |
+| p99, ms | **3,037**†, 167, 1,686† | 849, 25, 25 | 1,076, 1,139, 1,357 | 341, 234, 247 | 35; 50 |
+| The median second's p99, ms | **485**†, 43, 83† | 74, 13, 18 | 64, 89, 92 | 92, 40, 44 | |
+| Worst, ms | **3,146**†, 305, 1,741† | 897, 101, 94 | 1,237, 1,352, 1,640 | 455, 420, 451 | |
+| Seconds above 1 s | **8.0**†, 0, 4.7† | 0, 0, 0 | 0.6, 0.9, 1.3 | 0, 0, 0 | |
+| p99 of the source's own commits, ms | **3,097**†, 40, 1,638† | 430, 24, 26 | 150, 106, 130 | 281, 78, 100 | |
+| The replica's cores, with the checker's reads | **3.5**, 3.5, 3.2 | 1.6, 1.4, 1.4 | 8.3, 8.2, 8.2 | 3.2, 3.4, 3.3 | 3.5 |
+| Of those, writers that were running | **2.3**, 2.1, 2.1 | | | 2.3 | 2.5 |
+| Drain of 20.2 million rows, s | **44.2**†, 26.2, 35.0† | 81.7, 81.8, 92.1 | Not run | 28.6, 27.4, 28.3 | 17 |
+| Of that, starting | **5.8**†, 2.9, 3.4† | 0 | | 3.3, 3.1, 3.1 | 0 |
+| Times the standby's rate | **1.85**†, 3.12, 2.63† | | | 2.93, 2.93, 3.06 | 3 |
+
+| `bank` | Real tables | Standby, first round only | `04c07c65` | The baseline, on loopback | Limit; goal |
+|---|--:|--:|--:|--:|--:|
+| Lag p50, ms | **4,518**†, 12.4, 14.8 | 16.4 | 19.8, 19.5, 19.1 | 175, 56, 46 | 7; 8 |
+| p99, ms | **6,873**†, 29, 31 | 872 | 38, 39, 41 | 506, 186, 411 | 18; 20 |
+| p99 of the source's own commits, ms | **6,783**†, 11, 13 | 1,565 | 11, 10, 10 | Not measured | |
+| The replica's cores | **2.8**, 2.4, 2.5 | 1.2 | 4.1, 3.9, 4.0 | 3.4, 3.6, 3.5 | |
+| Drain of 4.8 million rows, s | **14.5**†, 7.3, 8.2 | 14.6 | Not run | Not run | |
+
+The slow first round used up the time for the old trees' drains, and for the standby beside `bank` in later rounds. On other machines of this kind, `04c07c65` drained 7.2 million rows at [1.2 times a standby's rate on `core`](#on-one-machine), and the baseline needed [33 to 41 s](baseline.md#draining-a-postgresql-backlog) for those 4.8 million rows.
+
+| One commit's age on `core`, p50 / p99, ms | Captured | Queued | Published |
+|---|--:|--:|--:|
+| First run† | 4.7 / 27 | 9.6 / 49 | 23.6 / 136 |
+| Second | 3.6 / 12 | 6.9 / 20 | 15.4 / 47 |
+| Third† | 4.8 / 22 | 10.4 / 46 | 22.6 / 99 |
+
+**In the marked runs the seconds of lag arose before the commit.** The source's own p99 is as large as the lag's, and both runs of `core` have their worst lag in the first second, left over from the warm-up. The source was also behind beside the standby in the first round.
+**Why the host withheld cores is not known.** On `core` it did so in both runs where Tidemark went first, and hardly while the standby ran. Tidemark uses more cores and touches more memory, so it may not be chance. A regression under starvation is not ruled out, since no old tree ran starved.
+
+In the drains of `core`, half, 90% and the last of the channels were queued together, after 39.2†, 20.9 and 30.7† s, and applied together after 44.5†, 26.3 and 35.2†. There is no tail, since they share each flush and each commit. Apply ends about 5 s behind capture in all three, so the slow runs lost their time in capture.
+
+| `core`, in cores | Computing | Kernel | Sending | On disk | Idle | Stolen | Disk | Of 18 writers: running | Waiting for a job | For `WALInsert` | Tidemark's busiest thread |
+|---|--:|--:|--:|--:|--:|--:|---|--:|--:|--:|--:|
+| At the load, second run | 15.2 | 2.8 | 1.0 | 0.6 | 11.2 | 0.4 | 142 MB/s, busy 64% | 2.1 | 14.0 | 0.1 | 25% |
+| Drain, second run | 15.3 | 2.5 | 0.4 | 0.4 | 12.9 | 0.0 | 553 MB/s, 43% | 7.5 | 7.0 | 1.4 | 49% |
+| Drain, first run† | 13.2 | 2.5 | 0.4 | 0.5 | 12.8 | 3.6 | 336 MB/s, 49% | 6.4 | 7.3 | 1.9 | 42% |
+
+| One run each | p50; p99; worst, ms | Before | Goal |
+|---|--:|--:|--:|
+| Five times the load from the generator, on a quiet host | 81; **352**; 408 | 57; 101; 133 | p99 100 |
+| `core` with `--reports 2`†. None of 88 scans was cancelled, and the source's own p99 was 963 ms | 40; 1,004; 1,066 | [21; 287; 469](hard-cases-on-real-tables.md#beside-long-reports) | |
+
+### What stands in the way
+By the worst of three runs, only the goal for the writers' cores is met. The quiet run meets that of the drain too, and is within twice its limit. Its p99 is 29% below table 4's best, and its median no better.
+
+| Goal | What stands in the way, and what shows it |
+|---|---|
+| A p50 of 10 ms; 8 on `bank` | As in table 4. A commit is queued after 6.9 ms, on a disk that three servers keep 64% busy. It then waits for half a batch and for its own, 8.5 ms together, and 3.5 more pass in the source's commit and the reader |
+| A p99 of 50 ms; 20 on `bank` | The quiet run has two stalls, of 305 and 301 ms, and its usual second meets the goal. [Both would have to stay under 165 ms](triggers-under-the-lock.md#what-stands-in-the-way). Capture's look, the new catalog, the replica's script and the definitions are all in series. `bank` has no DDL, and its source's own commits take 11 of its 29 ms |
+| Either, on a starved host | [The rig's source has little slack](near-misses.md#the-batch): its tellers are nearly all busy, so it needs several times a stall's length to catch up |
+| Three times a standby's rate, in every run | The quiet run has 4% to spare, and 2.9 of its 26.2 s are the start. With 3.6 cores withheld, capture needed 39 s for 21, while 13 cores idled. That its threads, which are in series, each wait for the one that is held up is inferred |
+| 1,100,000 rows a second from the queues | Not run here; [984,000 in one earlier run](near-misses.md#the-drain). About nine of 16 workers run while two wait for the WAL's locks, and more write no more. A job's commit and round trip take 12% |
+| Five times the load with a p99 of 100 ms | **Worse than in table 4, and not traced.** The slowest 1% were 285 ms old when captured, and capture's `source` thread took 75% of a core. The median second's p99 was 122 ms |
+| A restart in 4 s | Not run here; [6.2 s at best](near-misses.md#a-restart). It is a chain of cold steps, of which none has more than a fifth |
+
 ## Measuring it in the product
 The scripts sampled the status to get each stage's delay. That gave five samples a second, and counted the call's own time as capture's. The gate now follows one commit of each of capture's reports through the stages (`CommitAges`), and serves the histograms as a metric.
 

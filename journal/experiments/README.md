@@ -27,7 +27,7 @@ all channels apply as one batch.
 [`walsender`](walsender/README.md) has the ways of [reading a walsender](../reading-the-walsender.md), two at once among them.
 [`attempts`](attempts) has fixes for [open bugs](../bugs/README.md) that were built and not kept.
 [`early-writes`](early-writes/view-cost.sql) times what [hiding tags](../early-writes.md) costs a reader. Its `takeover.py` traces [a new capture amid a batch](../batch-limits.md#where-the-seconds-go).
-[`comparison`](comparison/run.py) prints a bench as one line for each replicator. Its `waits.py` adds what the source waited for, and [`restart/stacks.py`](restart/stacks.py) shows [a start's steps](../near-misses.md#a-restart).
+[`comparison`](comparison/run.py) prints a bench as one line for each replicator. Its `real-tables.sh` has the parts of [table 5](../where-the-time-goes.md). Its `waits.py` adds what the source waited for, and [`restart/stacks.py`](restart/stacks.py) shows [a start's steps](../near-misses.md#a-restart).
 [`engine`](engine/README.md) is the prototype of [the extension](../one-transaction.md), with its review. Its driver also runs the product.
 
 [`batches/timeline.py`](batches/timeline.py) times each job of [real tables](../shorter-batches.md).
