@@ -3,9 +3,30 @@
 [docs/internals/promises.md](../docs/internals/promises.md) has the method. These are the runs, the newest first. Each section is true of the commits
 that it names, and so is what it calls open.
 
+## The bank's load, on real tables and with keepers
+
+One pass of `check.py bank` on `6cd1a7df`, after the last change to the code, with every default. It had all 32 cores (AMD EPYC), which were 57% busy at 22% pressure, and took under six minutes.
+**None of 17,418 reads was wrong or went backward, and no acknowledged commit was lost.** 52 promises held, and four were broken.
+
+| | |
+|---|---|
+| The ledger | 6,393,785 commits in 271 s. The median second had 24,995, the mean 23,510, and 246 seconds had 24,000 or more. 4,110 of the reads were of it |
+| Beside it | 18,098 transactions, 360 DDL statements, and a batch of five million rows |
+| Faults | 18, in all ten rounds of the timetable and the disaster |
+| Worst lag for a lost node | 1.8 s for a killed capture, 2.6 for a frozen gate, 3.2 for capture's power amid the batch, and 3.7 for a cut. The goal of 2 s was met once in four. No tenth of a second was without a commit |
+| Seconds until calm | 10, 1, 3, 1, 13 (old disks), 6 (the batch), 31 (power loss), 1, 5, 17 (empty disks), 5 (the lock) |
+| The disaster | 12,604 acknowledged transfers had been seen by no reader. The promotion began 24 s after it, once the status showed two keepers, took 7 s, and rightly claimed every commit. The old source then acknowledged none |
+
+| Broken | What happened |
+|---|---|
+| 7 | The nodes reached 1,105, 1,163 and 1,473 MB, where 1,200 are allowed, although the launcher had been changed for this. Whether it was heap is not known. Not traced |
+| 12 | The emptied replica gave 3F000 30 times in 0.7 s. [Known](bugs/server-denies-a-name-that-exists.md) |
+| 22 | After the power loss of all, the replica answered 22.8 s after it took connections. The slot's `restart_lsn` still lay before the batch, and the new capture's catalogs did not reach back so far. So it spent 21 s "scanning 2513 MB of WAL for schema changes", and the replica [waits for capture](bugs/restarted-site-stays-closed-while-capture-is-down.md) |
+| 51 | Ten seconds into the lock, two answers 0.1 s apart said "the worker is still applying". The other 99 named the holder. Probably the batch was being tried again. Not traced |
+
 ## Real tables and keepers
 
-The check had known only `versions`, at 80 transfers a second. These passes were made by a tester who wrote none of the product. Each ran once, with the usual time limits, on ten cores (AMD EPYC).
+The check had known only `versions`, at 80 transfers a second. These passes came before the one above. All were made by a tester who wrote none of the product. Each ran once, with the usual time limits, on ten cores (AMD EPYC).
 Up to three passes shared those, and they were 75 to 98% busy, so **the times say little.** Unless a rate is given, the load was `--rate 40 --pace 2`.
 **No read was wrong or went backward,** but in `tamper`, where 322 had to be.
 
@@ -37,7 +58,7 @@ In the first two disasters, 3,681 and 2,560 transfers had returned to their clie
 | 42 | In three of four switchovers, one DDL statement of a user on the new primary failed with 42P01, for `tidemark_data.freed_names`. An event trigger of the replica stayed until the last step dropped its schema | Fixed in `13265292`, and not seen in four more |
 | 13 | An emptied server gave 42501 for a schema, for 3 and 45 s. Its tables are made before any grant is known. So did the old source in a switchover | Fixed: 40001 now |
 | 13 | After one first sync amid DDL, the site opened without its grants, and gave 42501 for 4.5 s. The reading of the definitions at the sync's end had met a lock, which is the likely cause | **Open** |
-| 7 | Nodes grew to 1.4 and 1.8 GB, with about 200 MB alive. G1 enlarged the heap for its pauses on busy cores | The launcher was changed |
+| 7 | Nodes grew to 1.4 and 1.8 GB, with about 200 MB alive. G1 enlarged the heap for its pauses on busy cores | The launcher was changed. See above |
 | 12 | An old server denied every table for 5 s of its rebuild. The check had set `log_min_messages = log`, which silently turns the guard of names off | `check` warns of it. The check uses the default |
 | 20, 25 | A rebuild took 146 s. On saturated cores over 10 s passed between its snapshot and its first row, so a waiting `CREATE INDEX CONCURRENTLY` ended the snapshot, in three of five attempts | Open. With the lighter ledger, rebuilds took 22 and 34 s |
 | 256, 21 | A frozen gate cost 7.3 s of lag. Its successor had started 7 s earlier, and took 3.5 s for its first batch. A killed or cut capture cost 2.5 to 3.5 s. The first form had 9 and 14 s | Overload is likely |
