@@ -1,78 +1,82 @@
 # Status
 
 The tree has format 8: growth, warm spares, real tables as the default where the server has the extension, new storage from the WAL, wide schemas, and keepers of the WAL, which are off by default.
-[The status at format 7](status-of-format-7.md) has the older leads, [the index](bugs/README.md) each bug, and [the README](../README.md#known-issues) the open ones.
+[The README](../README.md#known-issues) has what can still be lost, wrong or leaked, and [an entry](what-can-still-be-wrong.md) says why each stays. [The index](bugs/README.md) has each bug, and [the status at format 7](status-of-format-7.md) the older leads.
 
 ## The goals
-On `core` at the bank's load with real tables. Bold figures meet their goal. Each link has the method.
+On `core` at the bank's load with real tables. Bold figures meet their goal. † marks runs in which the host withheld 2.5 to 5.3 cores, and the source itself fell behind. Each link has the method, and what stands in the way.
 
-| | Goal | Now | Runs | Before |
-|---|--:|--:|---|--:|
-| [Lag](where-the-time-goes.md) p50; p99, ms | 10; 50 | 27.6; 341 | Worst of three, with 1.6 cores withheld. The quiet one had 17.2; 234 | 18.8; 390 |
-| Writers' cores on the replica | 2.5 | **2.3** | One of those | 2.2 |
-| A drain of 20 million rows, times a standby's rate | 3 | 2.93 | Worst of three | Not measured |
-| A backlog from the queues, rows/s | 1,100,000 | 852,000 | One | 730,000 |
-| Five times the load from the generator: p99, ms | 100 | 101 | One, at 0.3 of the size | Fell behind |
-| Worst lag beside the batch, s | 1 | 3.1 | One. The source's own commits had a p99 of 2.7 s. **Worse, and untraced** | 0.76 |
-| `run` is killed: worst lag, s | 4 | 6.7 | One. **Worse, and untraced** | 5.7 |
-| `bank`: lag p50; p99, ms | 8; 20 | 12.6; 28 | One | 11.9; 24 |
-| [Nightly work](generations.md#measured): worst lag, s | 1 | **0.07 to 0.46** in seven cases; 1.4 to 2.5 in four | One each | 8 to 41 on `04c07c65` |
-| [20,000 tables](wide-schemas.md): first start; restart, s | 120; 10 | 139; 10.1 | One. The lag was 11; 55 ms | Out of memory |
-| The event triggers, times the plain DDL | 1.25 | 12 | One | |
-| [Writes stopped](a-short-stop-on-real-tables.md#measured): switchover; promotion after the drain, s | 2; 3 | **1.9; 1.8** | One each, with no DDL | 2.4; 3.1 |
-| [Disasters](keepers.md#disasters-on-real-processes) without a lost commit | 200 | **221** | Over four commits, at a light load; 136 with loss of power. Two stalled, by a bug that is fixed | 30 |
-| [Keepers](keepers.md#at-the-banks-load) beside three `pg_receivewal`: the commit's median; the rate | 1.1; 0.9 | 1.13; **0.94** | Worst of three | |
-| The longest commit at a lost keeper, a handover or full queues, s | 0.5 | **0.08** | The same three | |
-| [Separate machines](the-banks-cluster.md): p50; p99, ms | 26 | 35 to 79; 342 to 749 | Three, at half the load. In an earlier one a starved machine fell behind | 85 to 136; 2,004 to 5,599 |
-| A node is lost there: worst lag, s | 2 | 1.9 to 4.2 | Nine cuts | 9.6 to 14.7 |
+| | Goal | Now | Runs |
+|---|--:|--:|---|
+| [Lag](where-the-time-goes.md) p50, ms | 10 | 306†, 18.9, 32.5† | Three. `04c07c65` had 35 to 51, on a quiet host |
+| p99, ms | 50 | 3,037†, 167, 1,686† | The same. `04c07c65` had 1,076 to 1,357 |
+| A drain of 20 million rows, times a standby's rate | 3 | 1.85†, **3.12**, 2.63† | The same. Three earlier runs had 2.93 to 3.06 |
+| Writers' cores on the replica | 2.5 | **2.3** | The same |
+| `bank`: p50; p99, ms | 8; 20 | 4,518†, 12.4, 14.8; 6,873†, 29, 31 | Three. The baseline had 46 to 175; 186 to 506 |
+| Five times the load from the generator: p99, ms | 100 | 99 to 2,259 | Four, at 0.3 of the size |
+| [A backlog from the queues](near-misses.md#the-drain), rows/s | 1,100,000 | 984,000 | One, from the generator. From PostgreSQL it was 852,000 |
+| [Worst lag beside the batch](near-misses.md#the-batch), s | 1 | **0.84**; 3.1 | Two. A standby had 4.0 beside the first |
+| [`run` is killed](near-misses.md#a-restart): worst lag, s | 4 | 6.2 to 10.7 | Four |
+| [A node is lost](promise-checks.md): worst lag, s | 2 | 1.8 to 3.7 | Four faults in one pass |
+| [Nightly work](near-misses.md#nightly-work): worst lag, s | 1 | **Under 0.5** in eight cases; 1.4 to 3.1 in three | One or two each |
+| [20,000 tables](wide-schemas.md): first start; restart, s | 120; 10 | 139; 10.1 | One, before the heap's growth was changed |
+| [The event triggers](triggers-under-the-lock.md), times the plain DDL | 1.25 | 9 | One |
+| [Reports](a-new-users-trial-of-real-tables.md#the-reports-again), times a standby's: mean; worst | 1.2; 2 | **0.98**; 2.3 to 3.2 | At a reduced size. None of 34 fails or differs |
+| [Writes stopped](a-short-stop-on-real-tables.md#measured): switchover; promotion after the drain, s | 2; 3 | **1.9; 1.8** | One each, with no DDL |
+| [Disasters](keepers.md#disasters-on-real-processes) without a lost commit | 200 | **200 of 200** | On one commit, at a light load. Without keepers the test lost 3,376 commits |
+| [Keepers](keepers.md#in-turns-and-traced) beside three `pg_receivewal`: the commit's median | 1.1 | **0.95 to 1.04** on warm nodes; up to 1.13 on cold ones | Two; three |
+| A tail of 50 MB is promoted, s | 5 | 4.84 to 5.13 | Three |
+| [Separate machines](the-banks-cluster.md): p50, ms | 26 | 35 to 79 | Three, at half the load, on earlier code |
 
-Not measured again: [reports](reports-on-real-tables.md) at 1.01 times a standby's time, 262 DDL statements a second in a backlog, the source's share of 0.88, [capture's rate](capture-in-batches.md) by itself, and a tail of 55 MB in 5.2 s.
-**Not shown:** `bench --day`, data beyond memory, `versions` with the flush every 2 ms, the promise check on real tables with keepers at the bank's load, and the figures against `04c07c65` and the baseline.
+[Taking turns with the code before the last tuning](where-the-time-goes.md#was-it-the-host-or-the-code) showed neither a gain nor a loss in lag. The source keeps 0.88 of its rate, for a goal of 0.95; that was not measured again.
+
+**Not shown:** a day, and data beyond memory, at full size; the drain of 20 million rows of `bank`; the drains of `04c07c65` and the baseline beside today's; `versions` on this code.
+
+## The promises
+[The last record](promise-checks.md) is of real tables with keepers at the bank's load: 6.4 million transfers, 18 faults and the batch. **None of 17,418 reads was wrong, and the disaster lost no acknowledged commit.**
+Four of 56 promises broke. An empty server denied a name for 0.7 s, and readers waited 23 s after a loss of all power. A node took 1.5 GB, and two answers of the status did not name a lock's holder; neither was traced.
 
 ## Do first
-1. **Wrong answers on real tables,** each with a row in the README and no test. [An index keeps a replaced function's results](generations.md#known-limits) if the call is inside PL/pgSQL. A check or unique flag is stale after DDL that fires no trigger.
-2. **[Two ways in which keepers claim too much](keepers.md#what-stays-open),** and the moment in which `pg_read_all_data` can read a new table's storage on `versions`.
-3. **The source's own commits have a p99 of 78 to 281 ms beside Tidemark,** and 15 to 19 beside a standby. That alone misses the goal for lag, and harms the source. The event triggers are suspected; they take 14 ms a statement.
-4. **The two figures that got worse:** the batch, and a restart of `run`.
-5. **The manual.** `docs/` has 75,000 words for a goal of 45,000, the README 3,800 for 1,200, and most pages still describe `versions` first.
+1. **The p99.** A migration and midnight each stall all tables for 250 to 300 ms, in [a chain of small steps](triggers-under-the-lock.md#what-stands-in-the-way). Rows would have to pass beside a schema change.
+2. **[Keepers can claim too much](keepers.md#what-stays-open)** if a role's `synchronous_commit` came and went unseen, and the source has not counted that yet. It has no case in `it/known-issues`.
+3. **A site once opened without its grants** after a first sync amid DDL, and gave 42501 for 4.5 s.
+4. **Measure on a host of its own,** with the source on other cores. Most of the spread above is the host's.
+5. **Capture's `source` thread** is the limit at five times the load.
 
 ## Open, by area
 | Area | What is left |
 |---|---|
-| Readers | Row security refuses a role whose memberships differ on the replica. Partitions by an enum, an expression or a locale's range only inherit. Changing an error's SQLSTATE uses `emit_log_hook`, which PostgreSQL does not support. [Twelve differences from `versions` stay](older-tests-on-real-tables.md); 73 further older tests were judged not to apply by their messages alone |
-| The default | A site counts as new if its database, ZooKeeper and all data directories are lost. Not tried: nodes whose files disagree, and `mvn verify` without a C compiler |
-| Nightly work | A purge, a new type, several batches and `CREATE TABLE AS` miss the second. A user's failing index causes a resync. The first sync, rebuilds and forced resyncs use no generations, and the first sync queues no changes: it goes on with a new slot, and that case passed in one of two runs. The status calls a table closed during a requested resync. The walsender and shards still resync new storage |
-| Wide schemas | Tables that are left out still cost heap and readings. Each DDL copies the catalog, so 365 partitions beside 5,000 lag 11 s. The roles do not share one catalog. The limit of 30,000 is extrapolated. A head that returns empty for too large a schema holds no names |
-| Batches | A restarted server still applies up to 256 MB before it answers. A schema change takes seven round trips. One read of a queue timed out under overload, untraced. [A rehearsal of schema changes](ddl-stalls.md) is back, in a form that a test keeps current |
-| Capture | `run` can pause 91 ms for collection in a backlog. Rows over 100 MB, and old rows over 16 MB with `REPLICA IDENTITY FULL`, cause a handover. [Overload](overload.md) had only one small run since its fixes |
-| Clusters | When the replica's machine returns, apply waits out TCP's back-off: 12 s after a cut of 15. A far site is built from the gate's node. The rule for starved machines has never moved a role outside its tests |
+| Readers | Plans trust only a key's uniqueness. An index whose function may read a table is left out. Row security refuses a role whose memberships differ on the replica. Partitions by an enum, an expression or a locale's range only inherit. Changing an error's SQLSTATE uses `emit_log_hook`, which PostgreSQL does not support. [Twelve differences from `versions` stay](older-tests-on-real-tables.md) |
+| Commands | [A new user's trial](a-new-users-trial-of-real-tables.md) left five small faults. A promotion keeps no rows of a table that it leaves out if the site does not wait for closed tables, or if the table closes late in a tail that outgrows the queues. `check` only warns of too few connections |
+| The default | A site counts as new if its database, ZooKeeper and all data directories are lost. Nodes whose files disagree were not tried |
+| Nightly work | The first sync, rebuilds and forced resyncs use no generations, and the first sync queues no changes: it goes on with a new slot, and that case passed in one of two runs. On saturated cores a waiting index build can restart a rebuild. The walsender and shards still resync new storage |
+| Wide schemas | Tables that are left out still cost heap and readings. Each DDL copies the catalog, so 365 partitions beside 5,000 lag 11 s. The limit of 30,000 is extrapolated |
+| Batches | A restarted server applies up to 256 MB before it answers. A schema change takes seven round trips. That nothing is planned ahead after a failed batch has no test. [A rehearsal of schema changes](ddl-stalls.md) is back, in a form that a test keeps current |
+| Capture | `run` can pause 91 ms for collection in a backlog. Rows over 100 MB cause a handover. [Overload](overload.md) had only one small run since its fixes |
+| Clusters | A far site is built from the gate's node. The rule for starved machines has never moved a role outside its tests |
 | Keepers | The source sends one stream more than there are keepers. [A tail loses, and names, tables after some DDL](the-whole-tail.md), which `check` cannot foresee |
-| The default path of `versions` | The README's two losses, its wrong answers and two leaks remain. In the promise check, rules 12 and 13 still meet 42883 and 42501 around a promotion |
-| The code | `install.sql` is not split by layout, and the files of `versions` are not in its package. `HeadSession`, `ReaderViews`, `SiteState`, `ConversionPlanner` and `DefinitionReplay` have over 600 lines |
+| Upgrades | Formats 5 to 7 upgrade. An installation of an earlier, unreleased form of format 8 does not get the changed triggers |
+| The code | [The collector, the heads' connections and parts of a promotion serve both layouts](two-layouts.md). `definitions.sql`, `ApplyAssignment` and `CopyServer` have over 600 lines, as do some tests |
 
-## Independent tests
-Each was by someone who had not written the mechanism, at low rates on crowded cores.
+## Independent tests of the last changes
+Each was by someone who had not written the change. All but the first ran at low rates on crowded cores.
 
 | Of | Found |
 |---|---|
-| [Nightly work](an-independent-test-of-nightly-work.md) | No wrong row in 604 large transactions with kills. Two leaks, fixed, and a needless resync. A review found a stale index, which is fixed in part |
-| [Wide schemas](an-independent-test-of-wide-schemas.md) | A sequence that became unlogged was promoted behind its rows; fixed |
-| [The default layout](an-independent-test-of-the-default-layout.md) | No wrong layout. Without load or faults |
-| [Runs of keys](an-independent-test-of-runs-of-keys.md) | Nothing |
-| [The tail](an-independent-test-of-the-tail.md) | Stalls of a promotion, fixed |
-| [The keepers](an-independent-test-of-the-keepers.md) | Two more false claims; fixed, and tried again |
-| [Starved machines](an-independent-test-of-starved-machines.md) | An empty `/proc/stat` ended the comparison of nodes; fixed |
-| [A reading](a-reading-of-wide-schemas-and-new-storage.md) | A short leak, a sequence that was noticed late, and an empty `plan`; fixed, with no tests |
+| [The promises](promise-checks.md) | A switchover that stopped, DDL that failed after a promotion, a first sync that closed every table, and 42501 from an empty replica; all fixed |
+| [The manual, as a new user](a-new-users-trial-of-real-tables.md) | A promotion that discarded a table's rows, and commands that failed beside row security; fixed |
+| [What plans count on](an-independent-test-of-what-plans-count-on.md) | Wrong rows in four of 20 cases; fixed |
+| [What keepers claim](an-independent-test-of-what-keepers-claim.md) | Three false claims, of which one stays in part |
+| [The quicker triggers](an-independent-test-of-the-quicker-triggers.md); [jobs prepared ahead](an-independent-test-of-jobs-ahead.md) | No fault of those changes |
+| [A reading](a-reading-of-the-last-fixes.md) | A loss beyond 100 closed tables, and races in new tests; fixed |
 
 ## What was run
 | Run | Commit | Outcome |
 |---|---|---|
-| `.ci/run` | `076ea211` | 1 of 1,893 integration tests failed, by [a race in the product](bugs/a-late-reading-refused-readers-again.md), which is fixed |
-| `.ci/run` on 22 cores, stopped after 1,875 tests | `7db198a2` | Two failed. A guard of real tables refused a switchover's own session, which is fixed. `LockedSecretTest` had not followed an intended change |
-| `.ci/run` on 32 cores, in 49 minutes, of which the first seven shared them | `b4e4c7d7` | **1 of 1,953 failed,** by [a race in `TodaysDefinitionsTest`](checking-the-tests.md#a-sum-of-files-that-lost-one), which is mended. The linters, the unit tests, the simulation, the upgrades from formats 5 to 7, and the 75 cases of open bugs passed |
+| `.ci/run` in 49 minutes, mostly on 24 cores | `1322e927` | Passed, with 1,981 integration tests, the upgrades from formats 5 to 7, and the 75 cases of open bugs. The compiler's warnings did not count as errors there, and there were none |
+| `./tidemark demo` from a fresh clone, with and without a C compiler | `4b280786` | Passed |
+| The tests of real tables and the extension without a C compiler | `b2e01e9d` | They were skipped, but two classes failed in their clean-up, which is mended. A whole `mvn verify` was not run so |
+| The release archive, outside the checkout | | [The trial](a-new-users-trial-of-real-tables.md) used it throughout |
 
-**No whole run has passed on this tree.** Since `b4e4c7d7` only documents have changed, and that test and `WideSchemaTest`. Each of the two has passed once since, and so have format and static analysis.
-
-## Tests
-[The review](checking-the-tests.md) covers every change to an existing test. `DisasterTest` has a lighter load, and two cases of `KeeperTest` no longer run on `versions`.
-**Most new tests were neither repeated five times on two cores, nor seen failing without their change.** The suite [misses its 30 minutes](suite-time.md), since few tests share a replicator.
+[The review](checking-the-tests.md) covers the changes to existing tests. Most new tests were seen failing without their change, but **many were repeated fewer than five times on two cores.**
+The suite [misses its 30 minutes](suite-time.md), since few tests share a replicator.

@@ -375,8 +375,29 @@ By the worst of three runs, only the goal for the writers' cores is met. The qui
 | Either, on a starved host | [The rig's source has little slack](near-misses.md#the-batch): its tellers are nearly all busy, so it needs several times a stall's length to catch up |
 | Three times a standby's rate, in every run | The quiet run has 4% to spare, and 2.9 of its 26.2 s are the start. With 3.6 cores withheld, capture needed 39 s for 21, while 13 cores idled. That its threads, which are in series, each wait for the one that is held up is inferred |
 | 1,100,000 rows a second from the queues | Not run here; [984,000 in one earlier run](near-misses.md#the-drain). About nine of 16 workers run while two wait for the WAL's locks, and more write no more. A job's commit and round trip take 12% |
-| Five times the load with a p99 of 100 ms | **Worse than in table 4, and not traced.** The slowest 1% were 285 ms old when captured, and capture's `source` thread took 75% of a core. The median second's p99 was 122 ms |
+| Five times the load with a p99 of 100 ms | **Worse than in table 4, but [the earlier code varies as much](#was-it-the-host-or-the-code).** The slowest 1% were 285 ms old when captured, and capture's `source` thread took 75% of a core. The median second's p99 was 122 ms |
 | A restart in 4 s | Not run here; [6.2 s at best](near-misses.md#a-restart). It is a chain of cold steps, of which none has more than a fifth |
+
+### Was it the host, or the code?
+Those runs could not rule out a regression. So `dad63d28`, which has table 4's speed, took turns with `f72f00d7` on one machine, the earlier first, with no standby. The last run of `core` was left out for time. None of 52,050 checked reads was wrong, and two were refused.
+
+```sh
+$B --layout tables --where --workload core --phases lag --warm-up 8 --seconds 30 --peers none
+./tidemark bench --layout tables --where --workload core --phases lag --size 0.3 --rate 125000 --warm-up 10 --seconds 22
+```
+
+| | `dad63d28` | `f72f00d7` |
+|---|--:|--:|
+| `core`: lag p50, ms | 15.2, 22.1, 19.6 | 16.2, 31.4 |
+| p99, ms | 182, 302, 336 | 200, 923 |
+| p99 of the source's own commits, ms | 26, 163, 141 | 27, 1,163 |
+| Cores withheld | 0.0, 0.4, 0.1 | 0.0, 1.5 |
+| Five times the load: p99, ms | 108, 107, 1,205 | 99, 193, 2,259 |
+| Capture's `source` thread, % of a core | 66, 66, 83 | 61, 77, 83 |
+
+- **These runs show neither a gain nor a loss.** The one quiet pair is alike. So the quicker triggers' gain in the p99, which single traced runs had shown, is not established; their shorter locks are.
+- **Five times the load hangs on one thread.** The same work took capture's `source` thread from 61 to 83% of a core as the host grew slower, with no time reported as stolen. At 83% both commits fell over a second behind before capture, and apply added its usual 50 ms or more. That is the limit for this goal.
+- **The source has no slack.** With 1.5 cores withheld its own commits had a p99 of over a second, which lag includes. Whether a standby would have spared it that, on equally few cores, was not measured.
 
 ## Measuring it in the product
 The scripts sampled the status to get each stage's delay. That gave five samples a second, and counted the call's own time as capture's. The gate now follows one commit of each of capture's reports through the stages (`CommitAges`), and serves the histograms as a metric.
