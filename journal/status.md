@@ -56,7 +56,7 @@ Four of 56 promises broke. An empty server denied a name for 0.7 s, and readers 
 | Clusters | A far site is built from the gate's node. The rule for starved machines has never moved a role outside its tests |
 | Keepers | The source sends one stream more than there are keepers. [A tail loses, and names, tables after some DDL](the-whole-tail.md), which `check` cannot foresee |
 | Upgrades | Formats 5 to 7 upgrade. An installation of an earlier, unreleased form of format 8 does not get the changed triggers |
-| The code | [The collector, the heads' connections and parts of a promotion serve both layouts](two-layouts.md). `definitions.sql`, `ApplyAssignment` and `CopyServer` have over 600 lines, as do some tests |
+| The code | [The collector, the heads' connections and parts of a promotion serve both layouts](two-layouts.md). `definitions.sql` has over 600 lines, as do some tests and two classes of the simulation |
 
 ## Independent tests of the last changes
 Each was by someone who had not written the change. All but the first ran at low rates on crowded cores.
@@ -75,7 +75,7 @@ Each was by someone who had not written the change. All but the first ran at low
 |---|---|---|
 | `.ci/run` in 49 minutes, mostly on 24 cores | `1322e927` | Passed, with 1,981 integration tests, the upgrades from formats 5 to 7, and the 75 cases of open bugs. The compiler's warnings did not count as errors there, and there were none |
 | `./tidemark demo` from a fresh clone, with and without a C compiler | `4b280786` | Passed |
-| The tests of real tables and the extension without a C compiler | `b2e01e9d` | They were skipped, but two classes failed in their clean-up, which is mended. A whole `mvn verify` was not run so |
+| The tests of real tables and the extension without a C compiler | `b2e01e9d` | They were skipped, but one class failed in its clean-up. That is mended, and so is another that was written alike. A whole `mvn verify` was not run so |
 | The release archive, outside the checkout | | [The trial](a-new-users-trial-of-real-tables.md) used it throughout |
 
 [The review](checking-the-tests.md) covers the changes to existing tests. Most new tests were seen failing without their change, but **many were repeated fewer than five times on two cores.**

@@ -379,7 +379,7 @@ By the worst of three runs, only the goal for the writers' cores is met. The qui
 | A restart in 4 s | Not run here; [6.2 s at best](near-misses.md#a-restart). It is a chain of cold steps, of which none has more than a fifth |
 
 ### Was it the host, or the code?
-Those runs could not rule out a regression. So `dad63d28`, which has table 4's speed, took turns with `f72f00d7` on one machine, the earlier first, with no standby. The last run of `core` was left out for time. None of 52,050 checked reads was wrong, and two were refused.
+Those runs could not rule out a regression. So `dad63d28`, which has table 4's speed, took turns with `f72f00d7` on one machine, the earlier first, with no standby. The last run of `core` was left out for time. None of 52,057 checked reads was wrong, and two were refused.
 
 ```sh
 $B --layout tables --where --workload core --phases lag --warm-up 8 --seconds 30 --peers none
@@ -396,7 +396,7 @@ $B --layout tables --where --workload core --phases lag --warm-up 8 --seconds 30
 | Capture's `source` thread, % of a core | 66, 66, 83 | 61, 77, 83 |
 
 - **These runs show neither a gain nor a loss.** The one quiet pair is alike. So the quicker triggers' gain in the p99, which single traced runs had shown, is not established; their shorter locks are.
-- **Five times the load hangs on one thread.** The same work took capture's `source` thread from 61 to 83% of a core as the host grew slower, with no time reported as stolen. At 83% both commits fell over a second behind before capture, and apply added its usual 50 ms or more. That is the limit for this goal.
+- **Five times the load hangs on one thread.** The same work took capture's `source` thread from 61 to 83% of a core in the course of twelve minutes. No time was reported as stolen, but the replica needed more too, so we infer that the host grew slower. At 83% both commits fell over a second behind before capture, and apply added its usual 50 ms or more. That is the limit for this goal.
 - **The source has no slack.** With 1.5 cores withheld its own commits had a p99 of over a second, which lag includes. Whether a standby would have spared it that, on equally few cores, was not measured.
 
 ## Measuring it in the product
