@@ -152,3 +152,13 @@ Someone who had written none of them read every hunk that removes or alters a li
 | `layout-8.txt`, `json-8.txt` | Another order, and the fields of `UnvouchedSessions` | As strict. The records of the released formats keep all but a comment's path |
 | `known-issues/run.py` | An open bug may be linked from `docs/known-issues.md` | Laxer in form only: the list has moved there |
 | The promise check's judge | Rules have moved to other files. Promise 21, of a cluster that loses one machine, no longer holds for the one named `replica` | As strict for the older passes. Only a cluster with a single replica has that machine, and readers cannot do without it |
+
+## A former owner that stayed refused
+
+**Open, and not traced.** In the whole run of `5e5bac91`, `ChangedRolesTest.aRoleThatHandsOverInTheTransactionThatCreatesReadsNothingAsTheOwner` failed, on row versions. It had passed on `1322e927`, and the code that follows owners had not changed since.
+
+A role creates a table and hands it over in one transaction, while the test's lock keeps readings of the definitions from being stored. The role is rightly refused until the next reading. It still got "the replica is catching up with a change of owners" three minutes after that lock had ended.
+So the fault is the product's, and it refuses: nothing was wrong or leaked. One storing of a reading had met its lock timeout, and the node logged nothing. The source was idle. The following tests, which run DDL, passed on the same replica.
+
+A loop of 36 repeats on an idle machine, which held the lock for up to 0.9 s, was answered within 4.5 s each time.
+Our guess is that a reading which is stored late is taken for one that the copy already has, so that only further DDL brings the new owner. That is not confirmed. Neither the test nor the product was changed.

@@ -37,6 +37,8 @@ On `core` at the bank's load with real tables. Bold figures meet their goal. †
 Four of 56 promises broke. An empty server denied a name for 0.7 s, and readers waited 23 s after a loss of all power. A node took 1.5 GB, and two answers of the status did not name a lock's holder; neither was traced.
 
 ## Do first
+**[A former owner once stayed refused](checking-the-tests.md#a-former-owner-that-stayed-refused),** which failed the last whole run and can do so again. Then:
+
 1. **The p99.** A migration and midnight each stall all tables for 250 to 300 ms, in [a chain of small steps](triggers-under-the-lock.md#what-stands-in-the-way). Rows would have to pass beside a schema change.
 2. **[Keepers can claim too much](keepers.md#what-stays-open)** if a role's `synchronous_commit` came and went unseen, and the source has not counted that yet. It has no case in `it/known-issues`.
 3. **A site once opened without its grants** after a first sync amid DDL, and gave 42501 for 4.5 s.
@@ -74,6 +76,7 @@ Each was by someone who had not written the change. All but the first ran at low
 | Run | Commit | Outcome |
 |---|---|---|
 | `.ci/run` in 49 minutes, mostly on 24 cores | `1322e927` | Passed, with 1,981 integration tests, the upgrades from formats 5 to 7, and the 75 cases of open bugs. The compiler's warnings did not count as errors there, and there were none |
+| `.ci/run` in 40 minutes, on 32 cores | `5e5bac91` | **1 of 1,986 integration tests failed,** by [a stall that is not traced](checking-the-tests.md#a-former-owner-that-stayed-refused). All else passed. Only documents have changed since |
 | `./tidemark demo` from a fresh clone, with and without a C compiler | `4b280786` | Passed |
 | The tests of real tables and the extension without a C compiler | `b2e01e9d` | They were skipped, but one class failed in its clean-up. That is mended, and so is another that was written alike. A whole `mvn verify` was not run so |
 | The release archive, outside the checkout | | [The trial](a-new-users-trial-of-real-tables.md) used it throughout |
